@@ -16,14 +16,19 @@ import (
 // seal, and its block shows the sum to its gateways, which alone decide what is too many. So a peer that lies here
 // only gets calls to itself refused. See journal/stated-backlogs.md.
 
-// leastReported keeps a route that has only a few calls from costing a notice.
-const leastReported = 4
+const (
+	// leastReported keeps a route that has only a few calls from costing a notice.
+	leastReported = 4
+	// A worker's pair is stuck once its head has waited for so long, and for so many times what is usual.
+	leastStuckMs, stuckTimes = 2000, 4
+)
 
 // backlogs is one block's account of them.
 type backlogs struct {
 	// putOff are the ready pairs whose services have had their time.
-	putOff []*pair
-	heard  map[*peerRoutes]*heardQueues
+	putOff  []*pair
+	heard   map[*peerRoutes]*heardQueues
+	granted map[*peerRoutes]route.Grant
 }
 
 // heardQueues is the last that a peer said of each queue, with the receipts from it. The route's is first.
@@ -31,9 +36,16 @@ type heardQueues []heardQueue
 
 type heardQueue struct {
 	route.Queue
-	receipts uint64
+	// receipts counts all of them, and spent those of calls that expired or stalled, which show no pace.
+	receipts, spent uint64
 	// deferred says that one of the route's receipts makes no outcome, by which gateways could count its call out.
 	deferred bool
+}
+
+func (q *heardQueue) count(spent bool) {
+	if q.receipts++; spent {
+		q.spent++
+	}
 }
 
 // statedQueues is what one delivery says. inSegment counts those of the segment in hand.
@@ -60,17 +72,22 @@ func (b *Block) stateBacklog(r *peerRoutes) {
 	}
 }
 
-// setAside counts the undecided calls that more room in the block would not have moved, and lists the callees that
-// have the most of them waiting for time. It goes by the pairs that the block has tried, and reads no other.
+// setAside counts the undecided calls that more room in the block would not have moved, and lists their callees,
+// first those with the most waiting for time. It goes by the pairs that the block has tried, and reads no other.
 func (b *Block) setAside(r *peerRoutes) (aside uint64, callees []route.Queue) {
 	aside = r.held.queue.len()
-	waiting := map[string]uint64{}
+	waiting, atWorkers := map[string]uint64{}, map[string][]*pair{}
 	for p, left := r.held.first, r.held.chained; left > 0; p, left = p.next, left-1 {
 		if p.source {
 			continue
 		}
-		if aside += p.received - p.done; p.hold == ferryv1.Hold_HOLD_WORKER && b.isSwamped(b.worker(p.name.To)) {
+		switch aside += p.received - p.done; {
+		case p.hold != ferryv1.Hold_HOLD_WORKER:
+		// A crowded block may have had no room for the worker's votes.
+		case b.isSwamped(b.worker(p.name.To)), b.settings.statesGrants() && b.isCrowded():
 			waiting[p.name.To] += p.received - p.done
+		case b.settings.statesGrants():
+			atWorkers[p.name.To] = append(atWorkers[p.name.To], p)
 		}
 	}
 	for _, p := range b.backlogs.putOff {
@@ -82,10 +99,30 @@ func (b *Block) setAside(r *peerRoutes) (aside uint64, callees []route.Queue) {
 	for callee, calls := range waiting {
 		callees = append(callees, route.Queue{Callee: callee, Waiting: calls})
 	}
+	for callee, pairs := range atWorkers {
+		if waiting[callee] == 0 {
+			callees = append(callees, route.Queue{Callee: callee, Aside: b.stuckAmong(pairs)})
+		}
+	}
 	slices.SortFunc(callees, func(x, y route.Queue) int {
 		return cmp.Or(cmp.Compare(y.Waiting, x.Waiting), cmp.Compare(x.Callee, y.Callee))
 	})
 	return min(aside, r.undecided), callees[:min(len(callees), route.MaxQueues-1)]
+}
+
+// stuckAmong counts the calls of those of a worker's pairs that have stood still for far longer than most.
+func (b *Block) stuckAmong(pairs []*pair) (calls uint64) {
+	slices.SortFunc(pairs, func(x, y *pair) int { return cmp.Compare(y.heldSinceMs, x.heldSinceMs) })
+	nowMs, usualMs := b.stall().nowMs, int64(0)
+	if len(pairs) > 1 {
+		usualMs = nowMs - pairs[len(pairs)/2-1].heldSinceMs
+	}
+	for _, p := range pairs {
+		if nowMs-p.heldSinceMs > max(leastStuckMs, stuckTimes*usualMs) {
+			calls += p.received - p.done
+		}
+	}
+	return calls
 }
 
 func (b *Block) takeSwamped(w *workerRecord) event.Result {
@@ -132,12 +169,13 @@ func (b *Block) takeBacklog(r *peerRoutes, taken []arrival) {
 		if taken[i].kind != route.Receipt {
 			continue
 		}
-		(*heard)[0].receipts++
+		spent := b.settings.statesGrants() && (taken[i].reason == contract.Expired || taken[i].reason == contract.Stalled)
+		(*heard)[0].count(spent)
 		if taken[i].reason == contract.Pending {
 			(*heard)[0].deferred = true
 		}
 		if q := heard.of(taken[i].pair.name.To); q != nil {
-			q.receipts++
+			q.count(spent)
 		}
 	}
 }
@@ -164,7 +202,7 @@ func (b *Block) reportBacklog(r *peerRoutes) {
 			continue
 		}
 		notice := event.Notice{Kind: event.Backlog, Peer: r.peer.Name, Queue: event.Queue{
-			Callee: q.Callee, Open: open, Waiting: min(open, min(open, q.Waiting)+unseen), Passed: q.receipts,
+			Callee: q.Callee, Open: open, Waiting: min(open, min(open, q.Waiting)+unseen), Passed: q.receipts - q.spent,
 		}}
 		b.events.Notices = notice.AppendTo(b.events.Notices)
 	}

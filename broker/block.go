@@ -110,6 +110,7 @@ type Block struct {
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	granting granting
 	outboxes drain
 	// summonses are settled at the block's end.
 	summonses []summons
@@ -288,12 +289,14 @@ func (b *Block) End() Output {
 			b.routesWith(peer.Name)
 		}
 	}
+	b.measureOutput()
 	out := Output{Rotation: b.rotation}
 	b.agenda.sealing, b.outboxes = nil, b.drainOf(maps.Values(b.routes), (*peerRoutes).drainsOutboxes)
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
 		b.surveyLag(r)
 		b.seal(r, &out)
+		b.reportGrant(r)
 		b.reportBacklog(r)
 		b.timeSealing(r)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {

@@ -83,6 +83,7 @@ func (b *Block) decide(p *pair) bool {
 	b.produced += len(ruled.result)
 	r.undecided, r.decided = r.undecided-1, r.decided+1
 	b.stats.Decided++
+	b.granting.bytes += uint64(len(call.Body))
 	b.noteUnstored(p, &call)
 	b.finish(p, ruled.reason, m.stored)
 	return true

@@ -34,6 +34,8 @@ type intake struct {
 	queues     statedQueues
 	// room is what the segment in hand offers.
 	room uint64
+	// grant is the last that any of the segments states.
+	grant route.Grant
 	// rotation is that of the segment in hand, and rotationBytes the size of all so far.
 	rotation      *route.TrustRoot
 	rotationBytes uint64
@@ -115,6 +117,8 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	b.takeHeard(r)
 	b.chargeRate(r, b.arrivals[before:], checked.AttestedMs)
 	b.takeBacklog(r, b.arrivals[before:])
+	b.takeGrant(r)
+	b.noteCaller(r)
 	b.timeDelivery(r, b.arrivals[before:], &checked)
 	for position := before; position < len(b.arrivals); position++ {
 		b.prefetchArrivals(b.arrivals[before:], position-before)

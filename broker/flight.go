@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"cmp"
+
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -125,17 +127,22 @@ func (r *peerRoutes) mayAwaitAck() bool {
 	return r.paced() && r.undecided > 0 && r.owedMessages*callLoad+r.owedBytes >= leastFlight
 }
 
-// stateLoad adds to a segment that is to be cut, unless the ledger is all but idle. The block's work has been done.
+// stateLoad adds to a segment that is to be cut, if there is anything to say. The block's work has been done.
 func (b *Block) stateLoad(r *peerRoutes) {
 	if !r.paced() {
 		return
 	}
-	bytes := max(b.stats.TransactionBytes, b.produced)
-	fill := max(route.FullBlock*b.stats.Steps/max(1, b.env.Steps), route.FullBlock*bytes/max(1, b.env.Bytes))
-	busy := route.Busy{Fill: uint64(min(fill, route.FullBlock)), Room: b.offeredRoom()}
-	if fill > 1 && r.owedMessages > 0 || busy.Room > 0 {
+	busy := route.Busy{Fill: b.fill(), Room: b.offeredRoom(), Grant: b.grantFor(r)}
+	if busy.Fill > 1 && r.owedMessages > 0 || busy.Room > 0 || busy.Grant.Calls > 0 {
 		b.draftOf(r).add(&outgoing{message: route.Message{Kind: route.Load, Body: busy.Encode()}})
 	}
+}
+
+// fill is how much of the block has been used, up to route.FullBlock.
+func (b *Block) fill() uint64 {
+	bytes := max(b.stats.TransactionBytes, b.produced)
+	fill := max(route.FullBlock*b.stats.Steps/max(1, b.env.Steps), route.FullBlock*bytes/max(1, b.env.Bytes))
+	return uint64(min(fill, route.FullBlock))
 }
 
 // vetLoad is as vetTerms.
@@ -145,6 +152,6 @@ func (b *Block) vetLoad(body []byte) error {
 		return codec.ErrMalformed
 	}
 	b.intake.loadStated, b.intake.landed.fill = true, max(b.intake.landed.fill, busy.Fill)
-	b.intake.room = busy.Room
+	b.intake.room, b.intake.grant = busy.Room, cmp.Or(busy.Grant, b.intake.grant)
 	return nil
 }

@@ -78,6 +78,7 @@ var (
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")
 	ownKeyKey       = []byte("E")
+	outputKey       = []byte("%")
 )
 
 func peerKey(out []byte, tag byte, peer string) []byte {

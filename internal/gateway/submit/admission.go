@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,6 +83,8 @@ type admission struct {
 	// ledger is the flow of the held operations, and peers has that of the calls to each other ledger.
 	ledger flow
 	peers  map[string]*peerFlow
+	// starved is when the ledger was last known to be overloaded for want of CPU.
+	starved time.Time
 	// refusals spares a flood the making of one for each call. It lasts for a block.
 	refusals map[*flow]*ferryv1.Failure
 	full     *ferryv1.Failure
@@ -140,43 +143,55 @@ func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) 
 		failure.TooLarge = true
 		return failure
 	case !a.hasRoom(t):
-		a.ledger.spill()
+		a.ledger.trend.spilled++
 		return a.full
-	case t.peer != nil && a.ledger.refuses(t.service, a.lags(t, now), now):
-		return a.refusal(&a.ledger)
-	}
-	if refusal := a.backpressure(op, t.service, now); refusal != nil {
-		return refusal
+	case t.peer != nil:
+		if refusal := a.backpressure(op, t, now); refusal != nil {
+			return refusal
+		}
 	}
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, 1)
 	}
-	a.ledger.open++
+	a.ledger.enter(t.size, now)
 	t.held = a.resends.hold(op, t)
 	for w := range t.ways {
-		w.peer.enter(1)
-		w.callee.enter(1)
+		w.peer.enter(t.size, now)
+		w.callee.enter(t.size, now)
 	}
 	return nil
 }
 
 // lags reports whether any of a call's peers does.
 func (a *admission) lags(t *ticket, now time.Time) bool {
+	limit := a.ledger.limit(now)
 	for w := range t.ways {
-		if w.peer.lags(a.ledger.limit(now)/2, a.limits) {
+		if limit > 0 && w.peer.lags(limit/2, a.limits) {
 			return true
 		}
 	}
 	return false
 }
 
-// backpressure offers a call to the flows of all its pairs, and returns the refusal of one that has too many.
-func (a *admission) backpressure(op *txn.Op, service *Usage, now time.Time) (refusal *ferryv1.Failure) {
+// backpressure offers a call to the ledger's flow and those of all its pairs, and returns the refusal of one that has
+// no credit for it. A timeout runs only from the call's block.
+func (a *admission) backpressure(op *txn.Op, t *ticket, now time.Time) (refusal *ferryv1.Failure) {
+	if limit := a.ledger.refuses(request{service: t.service, lags: a.lags(t, now)}, now, a.limits); limit > 0 {
+		return a.refusal(&a.ledger, limit)
+	}
+	call := request{service: t.service, timeout: cmp.Or(op.Timeout, txn.DefaultTimeout), starved: a.isStarved(now)}
 	for to := range op.Callees {
-		if w := a.wayTo(to); w.peer.refuses(service, false, now) {
-			refusal = a.refusal(&w.peer.flow, to.Ledger)
-		} else if w.callee != nil && w.callee.refuses(service, false, now) {
-			refusal = a.refusal(&w.callee.flow, to.Ledger, to.Service)
+		w := a.wayTo(to)
+		if limit := w.peer.refuses(call, now, a.limits); limit > 0 {
+			refusal = a.refusal(&w.peer.flow, limit, to.Ledger)
+			// The ledger would be starved again without this limit. But a silent peer's must end when the rest do.
+			if call.starved && !w.peer.isSilent(now) {
+				a.starved = now
+			}
+		} else if w.callee == nil {
+			continue
+		} else if limit := w.callee.refuses(call, now, a.limits); limit > 0 {
+			refusal = a.refusal(&w.callee.flow, limit, to.Ledger, to.Service)
 		}
 	}
 	return refusal
@@ -186,7 +201,7 @@ func (a *admission) backpressure(op *txn.Op, service *Usage, now time.Time) (ref
 func (a *admission) forgetIdle() {
 	if len(a.services)+len(a.peers) > 2*a.held.calls+maxIdleNames {
 		maps.DeleteFunc(a.services, func(_ string, u *Usage) bool { return u.calls == 0 })
-		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.unsaved == 0 && p.jam == nil })
+		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.unsaved == 0 && p.heard.IsZero() })
 	}
 }
 
@@ -201,16 +216,16 @@ func (a *admission) hasRoom(t *ticket) bool {
 }
 
 // refusal explains the limit of a peer's flow or a callee's, or with no names that of the ledger's.
-func (a *admission) refusal(f *flow, names ...string) *ferryv1.Failure {
+func (a *admission) refusal(f *flow, limit int, names ...string) *ferryv1.Failure {
 	switch {
 	case a.refusals[f] != nil:
 	case len(names) == 0:
-		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, a.limits.Interval, fmt.Sprintf(
-			"the ledger is overloaded: the limit is %d calls until their block", f.jam.limit))
+		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, f.retryAfter(limit, a.limits), fmt.Sprintf(
+			"the ledger is overloaded: the limit is %d calls until their block", limit))
 	default:
-		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, a.limits.Interval, fmt.Sprintf(
+		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, f.retryAfter(limit, a.limits), fmt.Sprintf(
 			"%s is answering more slowly than it is called: the limit is %d calls on their way",
-			strings.Join(names, "/"), f.jam.limit))
+			strings.Join(names, "/"), limit))
 	}
 	return a.refusals[f]
 }
@@ -230,12 +245,19 @@ func (a *admission) release(t *ticket, r *Reply) {
 
 // surplus counts the held operations that came before the ledger was known to be overloaded, and would wait too long.
 func (a *admission) surplus(now time.Time) int {
-	limit := a.ledger.limit(now)
-	if limit == 0 {
-		return 0
+	limit, unwanted := a.ledger.limit(now), 0
+	if a.isStarved(now) {
+		for _, peer := range a.peers {
+			unwanted += min(peer.unsaved, max(0, peer.open-peer.sparing(a.limits)*5/4))
+		}
 	}
-	return a.ledger.open - limit*5/4
+	if limit == 0 {
+		return unwanted
+	}
+	return max(unwanted, a.ledger.open-limit*5/4)
 }
+
+func (a *admission) isStarved(now time.Time) bool { return now.Sub(a.starved) < a.limits.longWait() }
 
 // observe learns from a block, which gives this reading of the ledger's own flow.
 func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) error {
@@ -243,11 +265,16 @@ func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) e
 	if own.passed > 0 {
 		a.ledger.read(now, own, a.limits)
 	}
+	if own.slow && a.ledger.limit(now) > 0 && now.Sub(a.ledger.refused) < a.ledger.stay {
+		a.starved = now
+	}
 	for notice, err := range event.Notices(block.Notices) {
 		if err != nil {
 			return fmt.Errorf("notices of block %d: %w", block.Height, err)
 		}
-		if notice.Kind == event.Backlog {
+		if peer, granted, ok := notice.Grant(); ok {
+			entryOf(a.peers, peer).grant = grant{float64(granted.Calls), float64(granted.Bytes)}
+		} else if notice.Kind == event.Backlog {
 			entryOf(a.peers, notice.Peer).hear(notice.Queue, now, a.limits)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -25,8 +26,11 @@ type model struct {
 	now time.Time
 	// blockRoom and peerRoom are the calls that the ledger saves in a block, and that the peer answers.
 	blockRoom, peerRoom int
-	// utmost is what the ledger says that it can save.
-	utmost throughput
+	// slow says that the ledger's blocks take all of its time.
+	slow bool
+	// timeout is that of the calls, and granted what the peer grants in a second, if it states that.
+	timeout time.Duration
+	granted uint64
 	// way is the least time to an outcome.
 	way time.Duration
 	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
@@ -63,7 +67,9 @@ func newModel(t *testing.T) *model {
 func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
 
 func (m *model) offer(service, peer string, count int) {
-	op := &txn.Op{Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer, Service: m.callee}}
+	op := &txn.Op{
+		Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer, Service: m.callee}, Timeout: m.timeout,
+	}
 	for range count {
 		t := m.ticketFor(op, m.box, 0)
 		if failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
@@ -87,7 +93,7 @@ func (m *model) block() {
 		m.sent = append(m.sent, call)
 	}
 	m.held = m.held[saved:]
-	own := reading{waiting: len(m.held), passed: saved, utmost: m.utmost}
+	own := reading{waiting: len(m.held), passed: saved, slow: m.slow}
 	if err := m.observe(&ledgerv1.Block{Notices: m.notices(passed)}, own, m.now); err != nil {
 		m.Fatal(err)
 	}
@@ -131,6 +137,9 @@ func (m *model) answer() map[string]uint64 {
 func (m *model) notices(passed map[string]uint64) (section []byte) {
 	if len(passed) == 0 {
 		return nil
+	}
+	if m.granted > 0 {
+		section = event.AppendGrant(section, "bank", route.Grant{Calls: m.granted, Bytes: m.granted << 10})
 	}
 	queues := map[string]*event.Queue{"": {}}
 	for _, call := range m.sent {

@@ -67,8 +67,17 @@ const (
 	burstWait     = 3500 * time.Millisecond
 	// One that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
 	standingParts = 16
-	// Each period moves a limit by this part of what the queue is too long or too short.
-	correctionParts = 4
+	// paceMemory is how long a flow's pace remembers, and calleeMemory how long an idle callee keeps its flow.
+	paceMemory   = 2 * time.Second
+	calleeMemory = time.Minute
+	// Each period moves a flow's trip by one of these parts.
+	quickParts, slowParts = 3, 16
+	// A flow knows the size of about so many calls.
+	sizedCalls = 64
+	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
+	markGap, markParts = 50 * time.Millisecond, 32
+	// longestPatience is the most of its grant that a peer which is on time is given at once.
+	longestPatience = 30 * time.Second
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
 	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
@@ -77,7 +86,7 @@ const (
 	fewCalls = 64
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
 	rareCalls = 2
-	// A flow that has had no reading for so many stays has no limit.
+	// A flow that has passed no call for so many stays has no limit.
 	silentStays = 4
 )
 
@@ -111,6 +120,9 @@ const (
 	growthParts = 8
 	// onsetBlocks is about a round trip: the time until a flood's receipts show how much of a block is left for it.
 	onsetBlocks = 4
+	// A ledger is given firstReach operations at once, or reachGrowth times what a block has run within reachMemory.
+	firstReach, reachGrowth = 1024, 3
+	reachMemory             = 10 * time.Second
 	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
 	pollsPerBlock = 10
 )

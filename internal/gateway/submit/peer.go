@@ -13,7 +13,7 @@ import (
 // count the saved calls of all gateways and handlers.
 type peerFlow struct {
 	remoteFlow
-	// callees has the services that the peer says are short of time, which must not count against the others (P5).
+	// callees has the workers and slow services that the peer counts apart, which must not hold up the others (P5).
 	callees map[string]*remoteFlow
 }
 
@@ -23,17 +23,21 @@ type remoteFlow struct {
 	unsaved int
 }
 
-// enter counts a call in, or with a sign of -1 out. A nil flow counts nothing.
-func (f *remoteFlow) enter(sign int) {
+// enter counts a call in. A nil flow counts nothing.
+func (f *remoteFlow) enter(size int, now time.Time) {
 	if f != nil {
-		f.open, f.unsaved = f.open+sign, f.unsaved+sign
+		f.flow.enter(size, now)
+		f.unsaved++
 	}
 }
 
 // answer takes a call out of the unsaved ones. If it is saved, it stays open.
 func (f *remoteFlow) answer(saved bool) {
-	if f.enter(-1); f != nil && saved {
-		f.open++
+	if f == nil {
+		return
+	}
+	if f.unsaved--; !saved {
+		f.open--
 	}
 }
 
@@ -41,15 +45,15 @@ func (f *remoteFlow) answer(saved bool) {
 // may be an outage, distance or an overload which the peer has been too slow to state, so it refuses no call by itself.
 // But a ledger that is overloaded does better to spend its blocks on other peers.
 func (f *remoteFlow) lags(least int, limits Limits) bool {
-	pace := &f.usual
-	if f.jam != nil {
-		pace = &f.jam.throughput
-	}
-	return !f.heard.IsZero() && f.open-f.unsaved > max(least, pace.passing(2*limits.longWait()))
+	return !f.heard.IsZero() && f.open-f.unsaved > max(least, f.pace.passing(2*limits.longWait()))
 }
 
 func (f *remoteFlow) hear(q event.Queue, now time.Time, limits Limits) {
-	f.open = int(q.Open) + f.unsaved
+	open := int(q.Open) + f.unsaved
+	if others := open + int(q.Passed) - f.open; others > 0 {
+		f.line.enter(others, now)
+	}
+	f.open = open
 	f.read(now, reading{waiting: int(q.Waiting), passed: int(q.Passed)}, limits)
 }
 
@@ -61,8 +65,10 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 		}
 		callee := entryOf(p.callees, q.Callee)
 		if callee.heard.IsZero() {
-			callee.usual = p.usual // A callee is named only once it has a queue. Until then its calls were the route's.
+			// Until a callee is named, its calls are the route's.
+			callee.usual, callee.keptUp, callee.trip = p.usual, now, p.trip
 		}
+		callee.grant = p.grant
 		callee.hear(q, now, limits)
 		return
 	}
@@ -72,7 +78,7 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 		if unnamed {
 			callee.hear(event.Queue{}, now, limits)
 		}
-		return unnamed && callee.jam == nil
+		return unnamed && callee.unsaved == 0 && now.Sub(callee.moved) > calleeMemory
 	})
 }
 
@@ -104,7 +110,7 @@ func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
 	for f, calls := range ended {
 		f.open = max(f.unsaved, f.open-calls)
 		// A call may end with no word from the peer, so this is a reading only if too few are left to be a queue.
-		if f.jam != nil && f.open-f.unsaved <= leastLimit/2 {
+		if f.open-f.unsaved <= leastLimit/2 {
 			f.read(now, reading{passed: calls}, a.limits)
 		}
 	}

@@ -44,7 +44,7 @@ func TestOneSlowBlockLimitsASurgeButNotWhatAPauseLeftR8(t *testing.T) {
 	for offered, limited := range map[int]bool{capacity / 2: false, 5 * capacity: true} {
 		m := newModel(t)
 		m.run(10, capacity/2)
-		m.blockRoom, m.utmost = capacity/2, throughput{capacity / 2, 4}
+		m.blockRoom, m.slow = capacity/2, true
 		m.offer("busy", "bank", 9*offered)
 		m.now = m.now.Add(9 * time.Second)
 		if m.run(1, offered); m.ledger.limit(m.now) > 0 != limited {
@@ -92,7 +92,7 @@ func TestNothingIsRefusedWhileBlocksTakeAllThatReachesThemR8(t *testing.T) {
 func TestALimitFromOneBlocksSpeedFollowsTheLedgerDownR8(t *testing.T) {
 	m := newModel(t)
 	m.run(10, capacity/2)
-	m.blockRoom, m.utmost = 2*capacity, throughput{2 * capacity, 1}
+	m.blockRoom, m.slow = 2*capacity, true
 	m.run(1, 50*capacity)
 	m.blockRoom = capacity / 4
 	m.run(10, 50*capacity)

@@ -264,8 +264,11 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.queue.learnLead(first, last)
 	own := reading{waiting: s.waiting(now), passed: answered}
 	if s.isStrained() && block.Steps >= tellingSteps {
-		s.strained = now
-		own.utmost = throughput{float64(block.Steps) / sourceSteps, s.queue.window.busy.Seconds()}
+		s.strained, own.slow = now, true
+	}
+	// A ledger whose machine is short of CPU loses most of its time between its blocks.
+	if answered >= tellingSteps && now.Sub(first.signed) > s.cfg.Limits.saving()+shortWait {
+		own.slow = true
 	}
 	if err := s.admission.observe(block, own, now); err != nil {
 		return err
@@ -274,8 +277,9 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 		return err
 	}
 	if surplus := s.admission.surplus(now); surplus > 0 {
-		shed := s.queue.backlog.shed(surplus, int(sparable(s.admission.ledger.limit(now))))
-		s.fail(shed, s.admission.refusal(&s.admission.ledger), s.metrics.refusedByGateway)
+		limit := s.admission.ledger.limit(now)
+		shed := s.queue.backlog.shed(surplus, int(sparable(limit)))
+		s.fail(shed, s.admission.refusal(&s.admission.ledger, limit), s.metrics.refusedByGateway)
 	}
 	return nil
 }

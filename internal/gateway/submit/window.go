@@ -23,15 +23,17 @@ type window struct {
 	lastTaken int
 	// lastPassedOver says that it left a batch that had come in good time.
 	lastPassedOver bool
-	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
-	waiting       []signedBatch
-	first         uint64
-	weight, bytes int
+	// waiting are the batches that no block has run, from sequence first on. weight, bytes and ops are theirs.
+	waiting            []signedBatch
+	first              uint64
+	weight, bytes, ops int
+	// shown is the most operations that a recent block has run, as of lastRan. A late block counts for less.
+	shown float64
 }
 
 // signedBatch is what the window remembers of a batch.
 type signedBatch struct {
-	weight, bytes int
+	weight, bytes, ops int
 	aim
 }
 
@@ -59,16 +61,27 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	return int(float64(size)*open) - w.weight, size + extra - w.weight
 }
 
+// reach is how many more operations may be signed. A block's capacity says little of what its machines carry, and a
+// flood that is signed cannot be refused. So a ledger is given only a few times what it has shown that it takes.
+func (w *window) reach(now time.Time) int {
+	return max(firstReach, int(reachGrowth*w.stillShown(now))) - w.ops
+}
+
+func (w *window) stillShown(now time.Time) float64 {
+	return w.shown * fading(now.Sub(w.lastRan), reachMemory)
+}
+
 func (w *window) add(o signedBatch) {
-	w.waiting, w.weight, w.bytes = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes
+	w.waiting, w.weight, w.bytes, w.ops = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes, w.ops+o.ops
 }
 
 // ran notes that blocks have run the batches before a sequence, and fits the window to what they took.
 func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
-	taken := 0
+	taken, before := 0, w.ops
+	late := len(w.waiting) > 0 && now.Sub(w.waiting[0].signed) > w.interval+shortWait
 	for ; w.first < sequence && len(w.waiting) > 0; w.first++ {
 		o := w.waiting[0]
-		w.waiting, w.bytes, taken = w.waiting[1:], w.bytes-o.bytes, taken+o.weight
+		w.waiting, w.bytes, w.ops, taken = w.waiting[1:], w.bytes-o.bytes, w.ops-o.ops, taken+o.weight
 	}
 	w.weight -= taken
 	if taken == 0 {
@@ -80,7 +93,11 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
 	if backlog && !w.lastRan.IsZero() && behindPlan {
 		blocks = mempoolBlocks
 	}
-	w.lastRan = now
+	shown := float64(before - w.ops)
+	if late {
+		shown = shown * mempoolBlocks / reachGrowth
+	}
+	w.shown, w.lastRan = max(w.stillShown(now), shown), now
 	size := w.size * 3 / 2
 	if backlog {
 		// Calls that get more than half of a block leave the less for a later one, when their receipts come.

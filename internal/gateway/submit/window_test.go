@@ -297,7 +297,7 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 	push(many, "small", 1000, 1)
 	push(many, "large", 1000, 10)
 	push(one, "alone", 1000, 1)
-	pulled := b.pull(line{}, 800, 4)
+	pulled := b.pull(line{}, 800, 1<<30, 4)
 	ops, tickets := pulled.ops, pulled.tickets
 	got, next := map[string]int{}, map[string]uint64{}
 	for i, op := range ops {
@@ -311,7 +311,7 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
 		}
 	}
-	if rest := b.pull(line{}, 1<<30, 4).ops; len(ops)+len(rest) != 3000 || b.weight != 0 ||
+	if rest := b.pull(line{}, 1<<30, 1<<30, 4).ops; len(ops)+len(rest) != 3000 || b.weight != 0 ||
 		len(b.tokens.byUsage) != 0 {
 		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
 	}

@@ -286,6 +286,8 @@ const (
 	TokensUsed
 	// LongCalls is a LongList. It needs rules 6.
 	LongCalls
+	// Granted has what a peer grants. It needs rules 7.
+	Granted
 )
 
 // Notice is an event that concerns no single call. All before Backlog are rare, and for operators.

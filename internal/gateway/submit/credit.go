@@ -1,0 +1,260 @@
+package submit
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// A flow is the calls in one stretch of their way: until their block, until a peer's receipt, or until the receipt of
+// one service of a peer. Its credit is always a rate times a wait, and a call is taken while fewer are open.
+//
+// The rate is what the peer grants, until the flow has fallen behind. It is then what the flow has been passing,
+// whatever limits that. The wait is a part of the call's own timeout, or a short one while the queue's holder says that
+// the queue is long. See journal/credit.md.
+type flow struct {
+	// open counts the calls in it, and line knows how long they have been.
+	open int
+	line ages
+	// grant is the peer's last, or zero. callBytes is the size of the flow's recent calls.
+	grant     grant
+	callBytes float64
+	// heard is when the last reading came, and moved when the last period ended. That counted for a span, and left a
+	// queue if queued is set. period sums the readings since.
+	heard, moved time.Time
+	span         time.Duration
+	queued       bool
+	period       reading
+	// pace is what it has lately passed, and usual the same while it kept up, which it last did at keptUp.
+	pace, usual throughput
+	keptUp      time.Time
+	// trip is how long a call takes that meets no queue. stay adds the queue that keeps the stretch at work: as
+	// steered, or more while blocks are far apart.
+	trip, stay, steered time.Duration
+	trend               trend
+	// lost is when the stretch last lost calls that then had to be sent again.
+	lost time.Time
+	// behind says that its calls have been late and have not caught up, so its pace is all that it can do.
+	behind bool
+	// jammed says that a long queue has been stated, and swollen is when the flow was last far over that jam's limit.
+	jammed  bool
+	swollen time.Time
+	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was last
+	// refused for its timeout.
+	refused, refusedPrompt, hurried time.Time
+	callers
+}
+
+// A grant is the calls and bytes a second that a peer has room for.
+type grant struct{ calls, bytes float64 }
+
+// A reading has the calls that wait for their turn, and those that have passed since the last reading.
+type reading struct {
+	waiting, passed int
+	// slow says that the block took so long over them that it could not have passed more.
+	slow bool
+}
+
+// A throughput is the calls that have passed in so many seconds. Both fade.
+type throughput struct{ passed, seconds float64 }
+
+func (r *throughput) add(passed int, span time.Duration, kept float64) {
+	r.passed, r.seconds = kept*r.passed+float64(passed), kept*r.seconds+span.Seconds()
+}
+
+func (r *throughput) rate() float64 { return r.passed / max(r.seconds, 0.001) }
+
+// passing is how many calls pass in a time.
+func (r *throughput) passing(span time.Duration) int { return callsIn(span, r.rate()) }
+
+func fading(span, memory time.Duration) float64 { return math.Exp(-span.Seconds() / memory.Seconds()) }
+
+func callsIn(span time.Duration, rate float64) int {
+	return int(min(rate*span.Seconds()+0.5, math.MaxInt32))
+}
+
+// enter counts a call in.
+func (f *flow) enter(size int, now time.Time) {
+	f.open++
+	f.line.enter(1, now)
+	f.callBytes += (float64(size) - f.callBytes) / float64(min(f.line.entered, sizedCalls))
+}
+
+// read takes a reading, once open is up to date. Blocks may come at any rate, so readings are judged by the period,
+// which lasts until calls have passed.
+func (f *flow) read(now time.Time, r reading, limits Limits) {
+	if f.isSilent(now) {
+		f.behind, f.jammed = false, false
+	}
+	f.heard = now
+	f.period = reading{max(r.waiting, min(f.period.waiting, f.open)), f.period.passed + r.passed, r.slow}
+	if f.period.waiting == 0 && now.Sub(f.refused) >= f.stay {
+		f.jammed = false
+	}
+	f.line.leave(f.open, now)
+	if f.period.passed > 0 && now.Sub(f.moved) >= leastPeriod {
+		f.judge(now, limits)
+		f.period, f.moved, f.line.longest = reading{}, now, 0
+	}
+}
+
+// judge ends a period.
+func (f *flow) judge(now time.Time, limits Limits) {
+	r, long, gap := f.period, limits.longWait(), now.Sub(f.moved)
+	// One long period is likelier to be a pause, or the way of a flow's first calls, than a sign of its pace.
+	span := min(gap, max(2*f.span, limits.lateAfter()), 2*longestSpacing)
+	if r.slow {
+		span = min(gap, f.line.longest+leastPeriod)
+	}
+	f.span = span
+	f.pace.add(r.passed, span, fading(span, paceMemory))
+	f.fade(fading(span, f.stay))
+	// The pace rises only slowly to what a flow can do, which must not make its first queue look long.
+	best := max(f.pace.rate(), float64(r.passed)/span.Seconds())
+	f.learnTrip(now, r.waiting <= callsIn(shortWait+limits.Interval, best))
+
+	queued, late := r.waiting > callsIn(limits.tolerated(), best), f.isLate(now, limits)
+	if !queued && !late {
+		f.keptUp, f.usual = now, f.pace
+	}
+	// What a pause leaves is no more than the usual pace brought meanwhile.
+	surge := f.open > f.usual.passing(now.Sub(f.keptUp)+long)
+	resumed := gap >= limits.lateAfter() && !(surge && f.queued)
+	stays := f.trend.stays(f.open, r.passed, queued || late, resumed)
+	// A stretch that has only just slowed down may be faltering, and then the pace that it had before is the one that
+	// will pass the queue. One that loses calls is faltering, whatever its pace was.
+	mayFalter := now.Sub(f.keptUp) < long+span &&
+		(r.waiting <= max(fewCalls, f.usual.passing(long)) || now.Sub(f.lost) < long)
+	f.steer(now, span, limits)
+	// The next block of a ledger that is short of CPU is far off, so one is enough.
+	overloaded := f.queued && stays && !mayFalter || r.slow && surge
+	if overloaded && !f.jammed && r.waiting > max(leastLimit, callsIn(long, best)) {
+		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
+	}
+	f.behind = late && (stays || f.behind) || f.behind && f.isHurried(now)
+	f.queued = late || r.waiting > callsIn(shortWait, best)
+}
+
+// learnTrip follows the period's slowest call down at once, and up only while no queue can be the cause.
+func (f *flow) learnTrip(now time.Time, short bool) {
+	switch took := f.line.longest; {
+	case f.trip == 0:
+		f.trip = took
+	case took < f.trip, f.behind && f.open <= 2*leastLimit:
+		f.trip += (took - f.trip) / quickParts
+	case short && !f.behind && !f.jammed:
+		f.trip += (min(took, 2*f.trip+leastBlock) - f.trip) / slowParts
+	}
+}
+
+// steer sets the stay, so that a jam keeps the tolerated queue.
+func (f *flow) steer(now time.Time, span time.Duration, limits Limits) {
+	// A stretch whose blocks are far apart needs the next one's calls waiting while it runs one.
+	spacing := max(limits.Interval, min(span, longestSpacing))
+	tolerated := max(limits.tolerated(), spacing*3/4)
+	least := spacing + limits.Finality + tolerated
+	switch short := tolerated.Seconds() - float64(f.period.waiting)/f.pace.rate(); {
+	case !f.jammed:
+		f.steered = f.trip + tolerated
+	case now.Sub(f.swollen) <= f.stay: // The queue of calls that came before the jam says nothing of its limit.
+	case short < 0 || now.Sub(f.refused) < f.stay:
+		// The effect of a step shows only after a stay.
+		f.steered = max(f.steered, least) + time.Duration(short*min(1, span.Seconds()/f.stay.Seconds())/2*float64(time.Second))
+	}
+	f.stay = max(f.steered, least)
+	limit := max(leastLimit, f.pace.passing(f.stay))
+	f.ceiling = min(max(f.ceiling, 2*limit), max(f.open, limit)+limit)
+	if f.open > limit*5/4 {
+		f.swollen = now
+	}
+}
+
+func (f *flow) isLate(now time.Time, limits Limits) bool {
+	return f.line.age(now) > max(f.trip, limits.saving())+limits.lateAfter()
+}
+
+// isSilent says that the flow is cut off or stalled, which is no overload.
+func (f *flow) isSilent(now time.Time) bool { return now.Sub(f.moved) > silentStays*f.stay }
+
+func (f *flow) isHurried(now time.Time) bool { return now.Sub(f.hurried) < 2*f.stay }
+
+// limit returns the most calls that a jam lets be open, or zero if there is none.
+func (f *flow) limit(now time.Time) int {
+	if !f.jammed || f.isSilent(now) {
+		return 0
+	}
+	return max(leastLimit, f.pace.passing(f.stay))
+}
+
+// inTime returns the most calls that may be open if one more is to end well within a timeout, or zero for any number.
+func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
+	trip := max(f.trip, limits.saving())
+	patience := max(timeout-trip, 0) / 2
+	patient := patience >= longestPatience
+	// Once calls are refused, a longer queue would serve no more of them.
+	if f.isHurried(now) {
+		patience /= 3
+	}
+	switch {
+	case f.behind && !f.isSilent(now):
+		return max(leastLimit, f.pace.passing(trip+max(patience, shortWait)))
+	case f.grant.calls == 0, patient && f.isLate(now, limits):
+		return 0
+	}
+	granted := min(f.grant.calls, f.grant.bytes/max(f.callBytes, 1))
+	return max(fewCalls, callsIn(trip+min(patience, longestPatience), max(granted, f.pace.rate())))
+}
+
+// A request is what a flow asks about a call. One that lags has only half of a jam's limit while others are refused.
+type request struct {
+	service *Usage
+	timeout time.Duration
+	lags    bool
+	// starved says that the gateway's own ledger is short of CPU.
+	starved bool
+}
+
+// refuses counts a call, and returns the limit that it is beyond, or zero.
+func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
+	jam, inTime := f.limit(now), 0
+	if call.lags && now.Sub(f.refusedPrompt) < f.stay {
+		jam -= jam / 2
+	}
+	if call.timeout > 0 {
+		inTime = f.inTime(call.timeout, now, limits)
+	}
+	limit = lower(jam, inTime)
+	if call.starved {
+		limit = lower(limit, f.sparing(limits))
+	}
+	if !f.queued && jam == 0 && (limit == 0 || f.open < limit/2) {
+		return 0
+	}
+	if spared := f.offer(call.service, f.open, f.pace.passing(f.stay)); spared || limit == 0 || f.open < limit {
+		return 0
+	}
+	switch limit {
+	case jam:
+		if f.refused = now; !call.lags {
+			f.refusedPrompt = now
+		}
+	case inTime:
+		f.hurried = now
+	}
+	return limit
+}
+
+// sparing is the most calls that a starved ledger has open. It saves a call far sooner than it can end one, and would
+// otherwise spend on new calls the CPU that their receipts need.
+func (f *flow) sparing(limits Limits) int {
+	return max(2*fewCalls, f.pace.passing(f.trip+limits.longWait()))
+}
+
+// lower takes two limits, of which zero is none.
+func lower(x, y int) int { return cmp.Or(min(x, y), max(x, y)) }
+
+// retryAfter is the time in which the flow will pass what it has beyond a limit.
+func (f *flow) retryAfter(limit int, limits Limits) time.Duration {
+	excess := time.Duration(float64(f.open-limit) / max(f.pace.rate(), 1) * float64(time.Second))
+	return max(limits.Interval, min(max(excess, leastBlock), limits.longWait()))
+}
