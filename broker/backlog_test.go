@@ -26,6 +26,9 @@ func (f *fixture) backlogs() (queues []event.Queue) {
 
 func (f *fixture) queuesOf(block brokertest.Block) (queues []event.Queue) {
 	for notice, err := range event.Notices(block.Events.Notices) {
+		if notice.Kind == event.Granted {
+			continue
+		}
 		f.equal([]any{err, notice.Kind, notice.Peer}, []any{nil, event.Backlog, "b"})
 		queues = append(queues, notice.Queue)
 	}
@@ -103,8 +106,10 @@ func TestR8AWorkersCallsAreABacklogWhileItsGatewaySaysSo(t *testing.T) {
 			f.b.Do(txn.Op{Kind: txn.Swamped, Service: "worker"})
 		}
 		want := []event.Queue{{Callee: "worker", Open: 100, Waiting: 100}, {Passed: 10}}
-		if f.a.Do(f.echoes(10)...); !swamped {
-			want = want[1:]
+		if f.a.Do(f.echoes(10)...); second == 0 {
+			want[0].Waiting = 0
+		} else if !swamped {
+			want = want[1:] // Its one pair is by then stuck.
 		}
 		f.equal(f.backlogs(), want)
 	}

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -31,11 +32,15 @@ type model struct {
 	// timeout is that of the calls, and granted what the peer grants in a second, if it states that.
 	timeout time.Duration
 	granted uint64
+	payload []byte
 	// way is the least time to an outcome.
 	way time.Duration
 	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
 	held, sent, stuck []modelCall
-	stalling          bool
+	// linkRoom, if set, is the saved calls that reach the peer in a second. The others are onLink, in nobody's queue.
+	linkRoom int
+	onLink   []modelCall
+	stalling bool
 	// overtaking has the peer answer one call in each block ahead of all that wait.
 	overtaking bool
 	// callee is the service that calls are offered to.
@@ -69,6 +74,7 @@ func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[stri
 func (m *model) offer(service, peer string, count int) {
 	op := &txn.Op{
 		Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer, Service: m.callee}, Timeout: m.timeout,
+		Body: m.payload,
 	}
 	for range count {
 		t := m.ticketFor(op, m.box, 0)
@@ -89,9 +95,14 @@ func (m *model) block() {
 	saved := min(len(m.held), m.blockRoom)
 	for _, call := range m.held[:saved] {
 		m.release(&call.ticket, &Reply{Code: event.Saved})
+		m.onLink = append(m.onLink, call)
+	}
+	carried := min(len(m.onLink), cmp.Or(m.linkRoom, len(m.onLink)))
+	for _, call := range m.onLink[:carried] {
 		call.saved = m.now
 		m.sent = append(m.sent, call)
 	}
+	m.onLink = m.onLink[carried:]
 	m.held = m.held[saved:]
 	own := reading{waiting: len(m.held), passed: saved, slow: m.slow}
 	if err := m.observe(&ledgerv1.Block{Notices: m.notices(passed)}, own, m.now); err != nil {
@@ -141,7 +152,7 @@ func (m *model) notices(passed map[string]uint64) (section []byte) {
 	if m.granted > 0 {
 		section = event.AppendGrant(section, "bank", route.Grant{Calls: m.granted, Bytes: m.granted << 10})
 	}
-	queues := map[string]*event.Queue{"": {}}
+	queues := map[string]*event.Queue{"": {Open: uint64(len(m.onLink))}}
 	for _, call := range m.sent {
 		q := entryOf(queues, m.queueOf(call))
 		if q.Open++; m.hasArrived(call) {

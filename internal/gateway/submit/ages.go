@@ -79,3 +79,26 @@ func (t *trend) stays(open, passed int, queued, resumed bool) bool {
 	t.spilled = 0
 	return t.stood || grown
 }
+
+// A probe tells a queue that nobody states from a callee that just takes long. Under a limit, a queue's wait falls with
+// its length. If fewer calls take as long, the limit only lowers the pace, and with that itself.
+type probe struct {
+	// began is when the limit did. open and took are of the period with which later ones are compared.
+	began time.Time
+	open  int
+	took  time.Duration
+}
+
+// findsDistance takes a period, and whether such a limit holds.
+func (p *probe) findsDistance(open int, took time.Duration, limited bool, now time.Time) (found bool) {
+	switch {
+	case !limited || p.began.IsZero():
+		*p = probe{began: now}
+	case took > now.Sub(p.began): // These calls came before the limit.
+	case open > p.open || took < p.took*7/8:
+		p.open, p.took = open, took
+	case open <= p.open*2/3:
+		*p, found = probe{began: now}, true
+	}
+	return found
+}

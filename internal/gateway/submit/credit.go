@@ -3,6 +3,7 @@ package submit
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -19,10 +20,11 @@ type flow struct {
 	// grant is the peer's last, or zero. callBytes is the size of the flow's recent calls.
 	grant     grant
 	callBytes float64
-	// heard is when the last reading came, and moved when the last period ended. That counted for a span, and left a
-	// queue if queued is set. period sums the readings since.
+	// heard is when the last reading came, and moved when the last period ended. That counted for a span, its
+	// slowest call took so long, and it left a queue if queued is set.
+	// period sums the readings since.
 	heard, moved time.Time
-	span         time.Duration
+	span, took   time.Duration
 	queued       bool
 	period       reading
 	// pace is what it has lately passed, and usual the same while it kept up, which it last did at keptUp.
@@ -32,12 +34,18 @@ type flow struct {
 	// steered, or more while blocks are far apart.
 	trip, stay, steered time.Duration
 	trend               trend
+	probe               probe
+	// earlier is the calls that were open at the last period's end, and passes those that the last periods passed.
+	earlier int
+	passes  [3]int
 	// lost is when the stretch last lost calls that then had to be sent again.
 	lost time.Time
 	// behind says that its calls have been late and have not caught up, so its pace is all that it can do.
 	behind bool
-	// jammed says that a long queue has been stated, and swollen is when the flow was last far over that jam's limit.
+	// jammed says that a long queue has been stated, so the most calls may be open. The flow was last far over that
+	// limit when swollen.
 	jammed  bool
+	most    int
 	swollen time.Time
 	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was last
 	// refused for its timeout.
@@ -103,19 +111,23 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	r, long, gap := f.period, limits.longWait(), now.Sub(f.moved)
 	// One long period is likelier to be a pause, or the way of a flow's first calls, than a sign of its pace.
 	span := min(gap, max(2*f.span, limits.lateAfter()), 2*longestSpacing)
-	if r.slow {
-		span = min(gap, f.line.longest+leastPeriod)
+	if r.slow || f.isHurried(now) {
+		span = min(gap, max(f.line.longest, leastPeriod))
 	}
-	f.span = span
-	f.pace.add(r.passed, span, fading(span, paceMemory))
-	f.fade(fading(span, f.stay))
+	f.span, f.took = span, f.line.longest
+	// With a shorter memory than its calls stay, a limit would echo each lump in their passing.
+	kept := fading(span, f.stay)
+	f.pace.add(r.passed, span, kept)
+	f.fade(kept)
 	// The pace rises only slowly to what a flow can do, which must not make its first queue look long.
 	best := max(f.pace.rate(), float64(r.passed)/span.Seconds())
 	f.learnTrip(now, r.waiting <= callsIn(shortWait+limits.Interval, best))
 
 	queued, late := r.waiting > callsIn(limits.tolerated(), best), f.isLate(now, limits)
 	if !queued && !late {
-		f.keptUp, f.usual = now, f.pace
+		if f.keptUp = now; r.waiting <= callsIn(shortWait, best) || f.pace.rate() > f.usual.rate() {
+			f.usual = f.pace
+		}
 	}
 	// What a pause leaves is no more than the usual pace brought meanwhile.
 	surge := f.open > f.usual.passing(now.Sub(f.keptUp)+long)
@@ -132,17 +144,20 @@ func (f *flow) judge(now time.Time, limits Limits) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
 	f.behind = late && (stays || f.behind) || f.behind && f.isHurried(now)
+	debug(f, now, r)
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
 // learnTrip follows the period's slowest call down at once, and up only while no queue can be the cause.
 func (f *flow) learnTrip(now time.Time, short bool) {
-	switch took := f.line.longest; {
-	case f.trip == 0:
+	before := f.earlier
+	f.earlier = f.open
+	switch took := f.took; {
+	case f.trip == 0, f.probe.findsDistance(f.open, took, short && f.behind && f.isHurried(now), now):
 		f.trip = took
 	case took < f.trip, f.behind && f.open <= 2*leastLimit:
 		f.trip += (took - f.trip) / quickParts
-	case short && !f.behind && !f.jammed:
+	case short && !f.behind && !f.jammed && f.open <= before+before/slowParts:
 		f.trip += (min(took, 2*f.trip+leastBlock) - f.trip) / slowParts
 	}
 }
@@ -156,14 +171,17 @@ func (f *flow) steer(now time.Time, span time.Duration, limits Limits) {
 	switch short := tolerated.Seconds() - float64(f.period.waiting)/f.pace.rate(); {
 	case !f.jammed:
 		f.steered = f.trip + tolerated
-	case now.Sub(f.swollen) <= f.stay: // The queue of calls that came before the jam says nothing of its limit.
-	case short < 0 || now.Sub(f.refused) < f.stay:
-		// The effect of a step shows only after a stay.
+	// The queue of the calls that came before the jam says nothing of its limit.
+	case short < 0 && now.Sub(f.swollen) > f.stay, short > 0 && now.Sub(f.refused) < f.stay:
+		// The effect of a step shows only after a stay. An idle stretch costs more than a long queue.
+		short = max(short, 2*short)
 		f.steered = max(f.steered, least) + time.Duration(short*min(1, span.Seconds()/f.stay.Seconds())/2*float64(time.Second))
 	}
 	f.stay = max(f.steered, least)
-	limit := max(leastLimit, f.pace.passing(f.stay))
-	f.ceiling = min(max(f.ceiling, 2*limit), max(f.open, limit)+limit)
+	// A block that has passed little for want of calls lowers the pace, and must not leave the next with fewer still.
+	f.passes = [...]int{f.period.passed, f.passes[0], f.passes[1]}
+	limit := max(leastLimit, f.pace.passing(f.stay), mempoolBlocks*slices.Max(f.passes[:]))
+	f.most, f.ceiling = limit, min(max(f.ceiling, 2*limit), max(f.open, limit)+limit)
 	if f.open > limit*5/4 {
 		f.swollen = now
 	}
@@ -183,7 +201,7 @@ func (f *flow) limit(now time.Time) int {
 	if !f.jammed || f.isSilent(now) {
 		return 0
 	}
-	return max(leastLimit, f.pace.passing(f.stay))
+	return f.most
 }
 
 // inTime returns the most calls that may be open if one more is to end well within a timeout, or zero for any number.
@@ -197,6 +215,10 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	}
 	switch {
 	case f.behind && !f.isSilent(now):
+		// If no call waits, it is the limit that sets the pace, so that must open by itself.
+		if f.took < trip+shortWait/2 {
+			patience = max(patience, trip/2)
+		}
 		return max(leastLimit, f.pace.passing(trip+max(patience, shortWait)))
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
@@ -247,6 +269,9 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 // sparing is the most calls that a starved ledger has open. It saves a call far sooner than it can end one, and would
 // otherwise spend on new calls the CPU that their receipts need.
 func (f *flow) sparing(limits Limits) int {
+	if f.heard.IsZero() {
+		return math.MaxInt32
+	}
 	return max(2*fewCalls, f.pace.passing(f.trip+limits.longWait()))
 }
 

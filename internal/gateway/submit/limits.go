@@ -67,8 +67,7 @@ const (
 	burstWait     = 3500 * time.Millisecond
 	// One that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
 	standingParts = 16
-	// paceMemory is how long a flow's pace remembers, and calleeMemory how long an idle callee keeps its flow.
-	paceMemory   = 2 * time.Second
+	// calleeMemory is how long an idle callee keeps its flow.
 	calleeMemory = time.Minute
 	// Each period moves a flow's trip by one of these parts.
 	quickParts, slowParts = 3, 16
@@ -122,7 +121,7 @@ const (
 	onsetBlocks = 4
 	// A ledger is given firstReach operations at once, or reachGrowth times what a block has run within reachMemory.
 	firstReach, reachGrowth = 1024, 3
-	reachMemory             = 10 * time.Second
+	reachMemory             = time.Minute
 	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
 	pollsPerBlock = 10
 )

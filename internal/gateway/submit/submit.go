@@ -67,8 +67,8 @@ type Submitter struct {
 	blockTimeMs int64
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
-	// strained is when a block of some size last took much of the ledger's time.
-	strained time.Time
+	// settled is when the last block came, and strained when one of some size last took much of the ledger's time.
+	settled, strained time.Time
 	// polling is when Run wants to be woken in any case, or zero.
 	polling time.Time
 }
@@ -267,9 +267,9 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 		s.strained, own.slow = now, true
 	}
 	// A ledger whose machine is short of CPU loses most of its time between its blocks.
-	if answered >= tellingSteps && now.Sub(first.signed) > s.cfg.Limits.saving()+shortWait {
-		own.slow = true
-	}
+	took := min(now.Sub(s.settled), now.Sub(first.signed)-s.cfg.Limits.Finality)
+	own.slow = own.slow || answered >= tellingSteps && took > s.cfg.Limits.Interval+shortWait
+	s.settled = now
 	if err := s.admission.observe(block, own, now); err != nil {
 		return err
 	}

@@ -18,9 +18,10 @@ type window struct {
 	size int
 	// backlogged counts the blocks in a row that have left a backlog.
 	backlogged int
-	// lastRan is when a block was last seen to have run a batch, and lastTaken the weight that it ran.
-	lastRan   time.Time
-	lastTaken int
+	// lastRan is when a block was last seen to have run a batch, and lastTaken the weight that it ran. takenBefore is
+	// that of the block before.
+	lastRan                time.Time
+	lastTaken, takenBefore int
 	// lastPassedOver says that it left a batch that had come in good time.
 	lastPassedOver bool
 	// waiting are the batches that no block has run, from sequence first on. weight, bytes and ops are theirs.
@@ -50,7 +51,8 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	// An overdue ledger may have paused, or be overloaded, which only its next blocks can show. Until then calls
 	// stay unsigned, so that they can still be refused.
 	if len(w.waiting) > 0 && now.signed.Sub(w.waiting[0].signed) > w.patience {
-		size, extra = min(size, max(w.least, overdueBlocks*w.lastTaken)), min(extra, w.lastTaken/2)
+		size = min(size, max(w.least, overdueBlocks*max(w.lastTaken, w.takenBefore)))
+		extra = min(extra, w.lastTaken/2)
 	}
 	// While there is a backlog the window opens gradually, until a quarter of the interval before the cut, so that a
 	// quiet call is not behind a whole block's flood. A ledger that is seldom idle does not keep to its plan.
@@ -64,11 +66,14 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 // reach is how many more operations may be signed. A block's capacity says little of what its machines carry, and a
 // flood that is signed cannot be refused. So a ledger is given only a few times what it has shown that it takes.
 func (w *window) reach(now time.Time) int {
+	if len(w.waiting) > 0 {
+		now = w.waiting[0].signed // A ledger that is at work forgets nothing.
+	}
 	return max(firstReach, int(reachGrowth*w.stillShown(now))) - w.ops
 }
 
 func (w *window) stillShown(now time.Time) float64 {
-	return w.shown * fading(now.Sub(w.lastRan), reachMemory)
+	return w.shown * fading(max(now.Sub(w.lastRan), 0), reachMemory)
 }
 
 func (w *window) add(o signedBatch) {
@@ -110,7 +115,7 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
 		usual := max(taken, min(w.lastTaken, w.block/sourceSteps)*3/4)
 		size = max(usual*blocks+usual/4, w.size/4, w.least)
 	}
-	w.lastTaken, w.lastPassedOver = taken, passedOver
+	w.takenBefore, w.lastTaken, w.lastPassedOver = w.lastTaken, taken, passedOver
 	w.size = min(size, blocks*w.block)
 	// A flood's receipts will soon take half of each block, or the whole of one, and nothing warns of it.
 	w.backlogged++

@@ -151,6 +151,10 @@ func (d *Delivery) hash() ([]hashed, error) {
 			for r := codec.NewReader(Unsalted(body)); r.Len() > 0; r.Bytes() {
 				d.chain[i].messages++
 			}
+			// Most segments with receipts end in a grant, which takes no step of a block.
+			if d.chain[i].messages > 1 && len(last) > 0 && Kind(last[0]) == Load {
+				d.chain[i].messages--
+			}
 			cursor = cursor.Next(root)
 			d.chain[i].cursor = cursor
 			if len(last) > 0 && Kind(last[0]) == Rotation {

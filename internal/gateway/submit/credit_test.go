@@ -1,0 +1,115 @@
+package submit
+
+import (
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+func granting(t *testing.T, timeout time.Duration) *model {
+	m := newModel(t)
+	m.peerRoom, m.granted, m.timeout = capacity, capacity, timeout
+	m.run(10, capacity/10)
+	m.reset()
+	return m
+}
+
+func TestNoCallOfASurgeExpiresAtAPeerThatGrantsR30(t *testing.T) {
+	for _, times := range []int{2, 5, 100} {
+		m := granting(t, 10*time.Second)
+		if m.run(40, times*capacity); m.slowest >= m.timeout || m.settled < 37*capacity {
+			t.Errorf("offered %d times its grant, it ended %d calls after up to %v", times, m.settled, m.slowest)
+		}
+		if f := m.refusal; f.GetCause() != ferryv1.Cause_CAUSE_BACKPRESSURE || f.GetRetryAfterMs() < 1000 {
+			t.Errorf("the refusal is %v", f)
+		}
+		m.run(6, capacity/10)
+		m.reset()
+		if m.run(10, capacity/10); len(m.refused) > 0 {
+			t.Errorf("after the surge, %v were refused", m.refused)
+		}
+	}
+}
+
+func TestABurstIsTakenAsFarAsItCanEndInTimeR30(t *testing.T) {
+	// The trip is 3 s, and a call may wait for half of the rest of its timeout, up to 30 s.
+	for timeout, seconds := range map[time.Duration]int{13 * time.Second: 8, 43 * time.Second: 23, time.Hour: 33} {
+		m := granting(t, timeout)
+		m.offer("busy", "bank", 100*capacity)
+		if taken := len(m.held); taken > seconds*capacity || taken < (seconds-1)*capacity {
+			t.Errorf("with a timeout of %v, it took %d calls, want %d s of them", timeout, taken, seconds)
+		}
+	}
+}
+
+func TestLargeCallsHaveTheGrantInBytesR30(t *testing.T) {
+	m := granting(t, 13*time.Second)
+	m.payload = make([]byte, 8<<10)
+	m.offer("busy", "bank", 10*capacity)
+	if taken := len(m.held); taken > capacity || taken < capacity*3/4 {
+		t.Errorf("it took %d calls of eight times the granted size, want about %d", taken, capacity)
+	}
+}
+
+func TestAFloodDoesNotUseUpAQuietServicesGrantR30(t *testing.T) {
+	m := granting(t, 10*time.Second)
+	for range 30 {
+		m.offer("busy", "bank", 5*capacity)
+		m.offer("quiet", "bank", capacity/50)
+		m.block()
+	}
+	if m.refused["busy"] == 0 || m.refused["quiet"] > 0 {
+		t.Errorf("%v were refused", m.refused)
+	}
+}
+
+func TestCallsWithLongTimeoutsAreSavedThroughAnOutageWhateverTheGrantP5(t *testing.T) {
+	m := granting(t, 10*time.Minute)
+	m.peerRoom, m.blockRoom = 0, capacity
+	m.run(400, capacity*3/4)
+	m.peerRoom = capacity
+	if m.run(100, capacity*3/4); len(m.refused) > 0 {
+		t.Errorf("%v were refused", m.refused)
+	}
+}
+
+// Its blocks would save far more than the peer ends, and the peer is too slow to say so.
+func TestAStarvedLedgerSavesLittleMoreThanItsPeersEndR30(t *testing.T) {
+	m := newModel(t)
+	m.run(10, capacity/10)
+	m.blockRoom, m.peerRoom, m.slow = capacity, 0, true
+	m.run(1, 20*capacity)
+	if surplus := m.surplus(m.now); surplus < len(m.held) {
+		t.Errorf("it would shed %d of the %d calls that it holds", surplus, len(m.held))
+	}
+	for _, call := range m.held {
+		m.release(&call.ticket, &Reply{})
+	}
+	m.held = nil
+	if m.run(4, 20*capacity); len(m.sent) > 2*capacity {
+		t.Errorf("%d calls were saved, and none has ended", len(m.sent))
+	}
+}
+
+func TestALedgerIsGivenAFewTimesWhatItHasShownThatItTakes(t *testing.T) {
+	q, now := queue{limits: LimitsFor(1<<20, 1<<30, time.Second, 0)}, time.Now()
+	q.window = newWindow(q.limits)
+	box, services := NewMailbox(new(Usage)), [8]Usage{}
+	for block, want := range []int{firstReach, reachGrowth * firstReach} {
+		signed := 0
+		for range 100 {
+			for i := range 200 {
+				q.holding.add(&sends("flood", 1, 0)[0].Op, ticket{box: box, service: &services[i%8], weight: 1 << 10})
+			}
+			taken := q.take(aim{signed: now, cut: now}, nil)
+			q.window.add(signedBatch{weight: taken.weight(), ops: len(taken.ops), aim: aim{signed: now}})
+			signed, q.due = signed+len(taken.ops), now
+		}
+		if signed < want || signed > want*3/2 {
+			t.Fatalf("it signed %d calls for block %d, want about %d", signed, block, want)
+		}
+		now = now.Add(time.Second)
+		q.window.ran(uint64(100*block+101), now, true)
+	}
+}
