@@ -144,7 +144,6 @@ func (f *flow) judge(now time.Time, limits Limits) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
 	f.behind = late && (stays || f.behind) || f.behind && f.isHurried(now)
-	debug(f, now, r)
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
