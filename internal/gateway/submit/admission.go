@@ -185,7 +185,7 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, now time.Time) (refusal 
 		if limit := w.peer.refuses(call, now, a.limits); limit > 0 {
 			refusal = a.refusal(&w.peer.flow, limit, to.Ledger)
 			// The ledger would be starved again without this limit. But a silent peer's must end when the rest do.
-			if call.starved && !w.peer.isSilent(now) {
+			if call.starved && !w.peer.isSilent(w.peer.moved, now) {
 				a.starved = now
 			}
 		} else if w.callee == nil {
@@ -273,7 +273,7 @@ func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) e
 			return fmt.Errorf("notices of block %d: %w", block.Height, err)
 		}
 		if peer, granted, ok := notice.Grant(); ok {
-			entryOf(a.peers, peer).grant = grant{float64(granted.Calls), float64(granted.Bytes)}
+			entryOf(a.peers, peer).grant.follow(granted, now)
 		} else if notice.Kind == event.Backlog {
 			entryOf(a.peers, notice.Peer).hear(notice.Queue, now, a.limits)
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A flow is the calls in one stretch of their way: until their block, until a peer's receipt, or until the receipt of
@@ -54,7 +56,21 @@ type flow struct {
 }
 
 // A grant is the calls and bytes a second that a peer has room for.
-type grant struct{ calls, bytes float64 }
+type grant struct {
+	calls, bytes float64
+	at           time.Time
+}
+
+// follow takes a lower grant at once. A higher one may come from a single block that happened to have room, so the
+// grant at most doubles in a second.
+func (g *grant) follow(stated route.Grant, now time.Time) {
+	next := grant{float64(stated.Calls), float64(stated.Bytes), now}
+	if g.calls > 0 {
+		growth := math.Exp2(now.Sub(g.at).Seconds())
+		next.calls, next.bytes = min(next.calls, g.calls*growth), min(next.bytes, max(g.bytes, 1)*growth)
+	}
+	*g = next
+}
 
 // A reading has the calls that wait for their turn, and those that have passed since the last reading.
 type reading struct {
@@ -91,9 +107,7 @@ func (f *flow) enter(size int, now time.Time) {
 // read takes a reading, once open is up to date. Blocks may come at any rate, so readings are judged by the period,
 // which lasts until calls have passed.
 func (f *flow) read(now time.Time, r reading, limits Limits) {
-	if f.isSilent(now) {
-		f.behind, f.jammed = false, false
-	}
+	f.behind, f.jammed = f.behind && !f.isSilent(f.heard, now), f.jammed && !f.isSilent(f.moved, now)
 	f.heard = now
 	f.period = reading{max(r.waiting, min(f.period.waiting, f.open)), f.period.passed + r.passed, r.slow}
 	if f.period.waiting == 0 && now.Sub(f.refused) >= f.stay {
@@ -190,14 +204,14 @@ func (f *flow) isLate(now time.Time, limits Limits) bool {
 	return f.line.age(now) > max(f.trip, limits.saving())+limits.lateAfter()
 }
 
-// isSilent says that the flow is cut off or stalled, which is no overload.
-func (f *flow) isSilent(now time.Time) bool { return now.Sub(f.moved) > silentStays*f.stay }
+// isSilent says that the flow has for long been cut off or stalled, which is no overload.
+func (f *flow) isSilent(since, now time.Time) bool { return now.Sub(since) > silentStays*f.stay }
 
 func (f *flow) isHurried(now time.Time) bool { return now.Sub(f.hurried) < 2*f.stay }
 
 // limit returns the most calls that a jam lets be open, or zero if there is none.
 func (f *flow) limit(now time.Time) int {
-	if !f.jammed || f.isSilent(now) {
+	if !f.jammed || f.isSilent(f.moved, now) {
 		return 0
 	}
 	return f.most
@@ -207,13 +221,13 @@ func (f *flow) limit(now time.Time) int {
 func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	trip := max(f.trip, limits.saving())
 	patience := max(timeout-trip, 0) / 2
-	patient := patience >= longestPatience
-	// Once calls are refused, a longer queue would serve no more of them.
+	patient := patience >= longPatience
+	// Once calls are refused, a much longer queue would serve no more of them, and its slowest would expire.
 	if f.isHurried(now) {
-		patience /= 3
+		patience = max(patience/3, timeout/3-trip)
 	}
 	switch {
-	case f.behind && !f.isSilent(now):
+	case f.behind && !f.isSilent(f.heard, now):
 		// If no call waits, it is the limit that sets the pace, so that must open by itself.
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
@@ -223,7 +237,7 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 		return 0
 	}
 	granted := min(f.grant.calls, f.grant.bytes/max(f.callBytes, 1))
-	return max(fewCalls, callsIn(trip+min(patience, longestPatience), max(granted, f.pace.rate())))
+	return max(fewCalls, callsIn(trip+patience, max(granted, f.pace.rate())))
 }
 
 // A request is what a flow asks about a call. One that lags has only half of a jam's limit while others are refused.

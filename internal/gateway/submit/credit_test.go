@@ -33,8 +33,8 @@ func TestNoCallOfASurgeExpiresAtAPeerThatGrantsR30(t *testing.T) {
 }
 
 func TestABurstIsTakenAsFarAsItCanEndInTimeR30(t *testing.T) {
-	// The trip is 3 s, and a call may wait for half of the rest of its timeout, up to 30 s.
-	for timeout, seconds := range map[time.Duration]int{13 * time.Second: 8, 43 * time.Second: 23, time.Hour: 33} {
+	// The trip is 3 s, and a call may wait for half of the rest of its timeout.
+	for timeout, seconds := range map[time.Duration]int{13 * time.Second: 8, 43 * time.Second: 23} {
 		m := granting(t, timeout)
 		m.offer("busy", "bank", 100*capacity)
 		if taken := len(m.held); taken > seconds*capacity || taken < (seconds-1)*capacity {
@@ -111,5 +111,16 @@ func TestALedgerIsGivenAFewTimesWhatItHasShownThatItTakes(t *testing.T) {
 		}
 		now = now.Add(time.Second)
 		q.window.ran(uint64(100*block+101), now, true)
+	}
+}
+
+func TestOneHighGrantDoesNotLetAFloodInR30(t *testing.T) {
+	m := granting(t, 10*time.Second)
+	m.run(10, 5*capacity)
+	m.granted = 100 * capacity
+	m.run(1, 5*capacity)
+	m.granted = capacity
+	if m.run(20, 20*capacity); m.slowest >= m.timeout {
+		t.Errorf("a call took %v", m.slowest)
 	}
 }

@@ -75,8 +75,8 @@ const (
 	sizedCalls = 64
 	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
 	markGap, markParts = 50 * time.Millisecond, 32
-	// longestPatience is the most of its grant that a peer which is on time is given at once.
-	longestPatience = 30 * time.Second
+	// A call that may wait for so long is saved through an outage, whatever the grant.
+	longPatience = 30 * time.Second
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
 	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
