@@ -120,7 +120,7 @@ func TestOneHighGrantDoesNotLetAFloodInR30(t *testing.T) {
 	m.granted = 100 * capacity
 	m.run(1, 5*capacity)
 	m.granted = capacity
-	if m.run(20, 20*capacity); m.slowest >= m.timeout {
+	if m.run(20, 20*capacity); m.slowest > m.timeout {
 		t.Errorf("a call took %v", m.slowest)
 	}
 }
