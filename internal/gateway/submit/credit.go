@@ -52,6 +52,8 @@ type flow struct {
 	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was last
 	// refused for its timeout.
 	refused, refusedPrompt, hurried time.Time
+	// turnedAway counts the calls that were refused so, and fades like the pace.
+	turnedAway float64
 	callers
 }
 
@@ -133,6 +135,7 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	kept := fading(span, f.stay)
 	f.pace.add(r.passed, span, kept)
 	f.fade(kept)
+	f.turnedAway *= kept
 	// The pace rises only slowly to what a flow can do, which must not make its first queue look long.
 	best := max(f.pace.rate(), float64(r.passed)/span.Seconds())
 	f.learnTrip(now, r.waiting <= callsIn(shortWait+limits.Interval, best))
@@ -222,17 +225,20 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	trip := max(f.trip, limits.saving())
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
-	// Once calls are refused, a much longer queue would serve no more of them, and its slowest would expire.
-	if f.isHurried(now) {
+	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
+	if f.isHurried(now) && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts {
 		patience = max(patience/3, timeout/3-trip)
 	}
 	switch {
-	case f.behind && !f.isSilent(f.heard, now):
+	// A pace lags behind a rising rate, so no call is refused by it until some have used much of their time.
+	case f.behind && !f.isSilent(f.heard, now) && (f.isHurried(now) || f.line.age(now) > trip+min(patience/2, limits.longWait())):
 		// If no call waits, it is the limit that sets the pace, so that must open by itself.
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
 		}
-		return max(leastLimit, f.pace.passing(trip+max(patience, shortWait)))
+		// Chance alone moves a few calls by much.
+		few := min(fewCalls, f.pace.passing(timeout*3/4))
+		return max(leastLimit, few, f.pace.passing(trip+max(patience, shortWait)))
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
 	}
@@ -274,7 +280,7 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 			f.refusedPrompt = now
 		}
 	case inTime:
-		f.hurried = now
+		f.hurried, f.turnedAway = now, f.turnedAway+1
 	}
 	return limit
 }

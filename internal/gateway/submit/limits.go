@@ -75,6 +75,8 @@ const (
 	sizedCalls = 64
 	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
 	markGap, markParts = 50 * time.Millisecond, 32
+	// A flow is flooded if it refuses more than this part of what it passes.
+	floodParts = 2
 	// A call that may wait for so long is saved through an outage, whatever the grant.
 	longPatience = 30 * time.Second
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
