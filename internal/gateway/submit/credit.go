@@ -226,12 +226,14 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
 	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
-	if f.isHurried(now) && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts {
+	flooded := f.isHurried(now) && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts
+	// Otherwise the pace may only lag behind a rising rate, until some calls have used much of their time.
+	pressed := flooded || f.line.age(now) > trip+min(patience/2, limits.longWait())
+	if flooded {
 		patience = max(patience/3, timeout/3-trip)
 	}
 	switch {
-	// A pace lags behind a rising rate, so no call is refused by it until some have used much of their time.
-	case f.behind && !f.isSilent(f.heard, now) && (f.isHurried(now) || f.line.age(now) > trip+min(patience/2, limits.longWait())):
+	case f.behind && !f.isSilent(f.heard, now) && pressed:
 		// If no call waits, it is the limit that sets the pace, so that must open by itself.
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
