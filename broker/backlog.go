@@ -169,7 +169,8 @@ func (b *Block) takeBacklog(r *peerRoutes, taken []arrival) {
 		if taken[i].kind != route.Receipt {
 			continue
 		}
-		spent := b.settings.statesGrants() && (taken[i].reason == contract.Expired || taken[i].reason == contract.Stalled)
+		reason := taken[i].reason
+		spent := b.settings.statesGrants() && (reason == contract.Expired || reason == contract.Stalled)
 		(*heard)[0].count(spent)
 		if taken[i].reason == contract.Pending {
 			(*heard)[0].deferred = true

@@ -84,7 +84,8 @@ func (b *Block) grantFor(r *peerRoutes) route.Grant {
 	calls, bytes := 1000*uint64(b.env.Steps)/grantedParts, uint64(b.env.Bytes)/grantedParts
 	spanMs := uint64(max(1, b.env.Interval.Milliseconds()))
 	peers := max(1, (o.peersMs+outputMemoryMs/2)/outputMemoryMs)
-	if waits := slices.Contains(b.env.PassedOver, r.peer.Name) || r.undecided > 0 && b.isCrowded(); waits && o.calls > 0 {
+	waits := slices.Contains(b.env.PassedOver, r.peer.Name) || r.undecided > 0 && b.isCrowded()
+	if waits && o.calls > 0 {
 		calls, bytes, spanMs = o.calls, o.bytes, max(o.crowdedMs, spanMs)
 	} else {
 		peers = max(peers, uint64(min(len(b.settings.Peers), leastSharers)))

@@ -10,8 +10,8 @@ import (
 )
 
 func grantIn(block brokertest.Block) (last route.Grant) {
-	for notice := range event.Notices(block.Events.Notices) {
-		if _, grant, ok := notice.Grant(); ok {
+	for notice, err := range event.Notices(block.Events.Notices) {
+		if _, grant, ok := notice.Grant(); ok && err == nil {
 			last = grant
 		}
 	}
@@ -47,7 +47,8 @@ func TestR30PeersThatWaitShareWhatCrowdedBlocksHaveDecided(t *testing.T) {
 	// The proposer has time for 80 calls a second, and leaves out more of b's.
 	s.a.Env.PassedOver = []string{"b"}
 	grants := s.grants(10, 20, 20, 20, 20)
-	s.equal(grants[1:], []route.Grant{{Calls: 1000, Bytes: 1 << 20}, {Calls: 1000, Bytes: 1 << 20}, {Calls: 1000, Bytes: 1 << 20}})
+	part := route.Grant{Calls: 1000, Bytes: 1 << 20}
+	s.equal(grants[1:], []route.Grant{part, part, part})
 	if waits := grants[0]; waits.Calls < 18 || waits.Calls > 20 || waits.Bytes < 1800 || waits.Bytes > 2100 {
 		t.Errorf("the peer that waits is granted %+v, want a quarter of 80 calls of 100 bytes", waits)
 	}

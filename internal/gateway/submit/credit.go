@@ -49,8 +49,8 @@ type flow struct {
 	jammed  bool
 	most    int
 	swollen time.Time
-	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was last
-	// refused for its timeout.
+	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was
+	// last refused for its timeout.
 	refused, refusedPrompt, hurried time.Time
 	// turnedAway counts the calls that were refused so, and fades like the pace.
 	turnedAway float64
@@ -148,7 +148,7 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	}
 	// What a pause leaves is no more than the usual pace brought meanwhile.
 	surge := f.open > f.usual.passing(now.Sub(f.keptUp)+long)
-	resumed := gap >= limits.lateAfter() && !(surge && f.queued)
+	resumed := gap >= limits.lateAfter() && (!surge || !f.queued)
 	stays := f.trend.stays(f.open, r.passed, queued || late, resumed)
 	// A stretch that has only just slowed down may be faltering, and then the pace that it had before is the one that
 	// will pass the queue. One that loses calls is faltering, whatever its pace was.
@@ -191,7 +191,8 @@ func (f *flow) steer(now time.Time, span time.Duration, limits Limits) {
 	case short < 0 && now.Sub(f.swollen) > f.stay, short > 0 && now.Sub(f.refused) < f.stay:
 		// The effect of a step shows only after a stay. An idle stretch costs more than a long queue.
 		short = max(short, 2*short)
-		f.steered = max(f.steered, least) + time.Duration(short*min(1, span.Seconds()/f.stay.Seconds())/2*float64(time.Second))
+		step := short * min(1, span.Seconds()/f.stay.Seconds()) / 2
+		f.steered = max(f.steered, least) + time.Duration(step*float64(time.Second))
 	}
 	f.stay = max(f.steered, least)
 	// A block that has passed little for want of calls lowers the pace, and must not leave the next with fewer still.
