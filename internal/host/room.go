@@ -6,7 +6,7 @@ import (
 )
 
 // withinRoom wraps the argument of one Fill, so that a peer which ignores its offer of room keeps its own calls (R28).
-// That is for the proposer to do, since a delivery that the broker put off would be stored with each block that tried it.
+// The proposer must do that, since a delivery that the broker put off would be stored with each block that tried it.
 func (h *Host) withinRoom(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 	blockBytes := h.limitsAfter(h.chain.latest.Load()).BlockBytes
 	return func(tx *txn.Tx) Fate {
