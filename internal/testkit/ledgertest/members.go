@@ -30,10 +30,15 @@ func checkRoles(s *session) {
 		if connect.CodeOf(evidence) == connect.CodeNotFound {
 			evidence = nil // the caller got as far as hearing that nobody is frozen
 		}
+		incoming := c.IncomingAtOne(s.ctx, &ledgerv1.IncomingRequest{}, func([]*ledgerv1.IncomingCall) {})
+		if connect.CodeOf(incoming) == connect.CodeInvalidArgument {
+			incoming = nil // the caller got as far as hearing that it named no service
+		}
 		_, _, adminLog := c.AdminLog(s.ctx, 1, 1)
 		tails := c.ReadTails(s.ctx, []*ledgerv1.ReadRouteRequest{{Peer: s.name}}, func(int, [][]byte) {})
 		return map[string]error{
 			"Evidence":  evidence,
+			"Incoming":  incoming,
 			"Carry":     errorOf(stream.Receive()),
 			"ReadRoute": errorOf(c.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name})),
 			"ReadTails": tails,
@@ -57,7 +62,7 @@ func checkRoles(s *session) {
 	}
 	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence Pending Unsettled AdminLog")
+		"Query Evidence Pending Unsettled AdminLog Incoming")
 	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending " +
 		"Unsettled AdminLog")
 	reader := identity.NewKey()

@@ -81,6 +81,13 @@ func (c *Client) Incoming(
 	}
 }
 
+// IncomingAtOne passes on the word of the node in use alone, until its stream ends.
+func (c *Client) IncomingAtOne(
+	ctx context.Context, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
+) error {
+	return c.wrap(c.incomingAt(ctx, c.stay.Load().index, request, handle))
+}
+
 func (c *Client) incomingAt(
 	ctx context.Context, node int, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
 ) error {
