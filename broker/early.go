@@ -29,7 +29,7 @@ func (b *Block) offersAre(p *pair, first, last uint64, digest route.Hash) bool {
 	seen, size := txn.NewOffersDigest(), 0
 	for _, call := range b.undecided(p, first, last) {
 		size += len(call.Body)
-		hidden := call.DeadlineMs < p.cutoffMs || b.remark(p, call.Index).doom != contract.Executed
+		hidden := call.DeadlineMs < max(p.cutoffMs, b.clockMs) || b.remark(p, call.Index).doom != contract.Executed
 		if hidden || call.Leg || size > txn.EarlyBytes {
 			return false
 		}

@@ -93,3 +93,12 @@ func TestARetractVoidsARoundsVotesThoughItsCallHasNotArrivedW7(t *testing.T) {
 	f.equal(f.b.Do(earlyBallot(shift.Round(1), two))[0].Code, event.Done)
 	f.equal(f.decidedAtB(), uint64(2))
 }
+
+// No worker that waits for blocks could have voted on it, so the pair's next calls owe no margin to that vote.
+func TestAnEarlyBallotOnACallThatArrivesExpiredIsNoLateVoteW4(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	expired, next := f.job(1, "chaff"), f.job(2, "wheat")
+	expired.DeadlineMs, next.DeadlineMs = 1, f.b.Env.Time.Add(2*f.b.Env.Interval).UnixMilli()
+	f.b.Step(f.a.Forge(f.b, expired, next), f.b.Sign("gateway", earlyBallot(f.newShift(1).Round(0), expired)))
+	f.equal(f.decidedAtB(), uint64(1))
+}

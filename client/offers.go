@@ -161,7 +161,7 @@ func (w *work) dropOvertaken(pair pairName) {
 		if !j.voted && j.first <= w.decided[pair].index {
 			w.over[pair], j.overtaken = j.Round, true
 		}
-		if round, over := w.over[pair]; over && j.Round == round {
+		if round, over := w.over[pair]; over && (j.Round^round)&^txn.EarlyMark == 0 {
 			j.end()
 			wake.Raise(w.turn)
 		}

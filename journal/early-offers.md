@@ -48,4 +48,10 @@ It would take a new kind of request, which each service must say that it handles
 
 A lone stream learns that it holds the baton only from its next read, and makes none while no call waits. So at first the second call of an idle worker was never offered early. A stream now reads once its worker has voted.
 
+The audit then found votes that counted on more calls than had run, in one run of several. A read that was to compare an early run's calls came back after that run's ballot had landed, and was taken for an ordinary read.
+So the calls were offered twice in one round, and reserved twice. A read now keeps the purpose with which it began.
+
+Two things made a pair give up more calls after an expiry than W4 allows. The margin for passes counted a delivery's wait for its block as the worker's time, and an early ballot on a call that arrived expired counted as a late vote.
+Both were found by reading, after one overloaded trial of `instant-small` had 84 violations whose kind was not recorded. That trial has not been reproduced.
+
 The audit's judge found 287 verdicts that rested on no vote, because its Go workers saw the flipped round and it took that for a later one. A program that follows the protocol's words on rounds could do the same, so `Work` shows `Vote` the true round.

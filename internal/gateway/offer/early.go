@@ -107,8 +107,6 @@ func (s *stream) earlyRun(o *offered, inbox *ledgerv1.Inbox) *ferryv1.Run {
 		}
 	})
 	o.early, o.current.early, run.Early, run.Round = e, e, true, run.Round^txn.EarlyMark
-	_, nowMs := s.feed.Tip()
-	o.noteOffers(last, nowMs)
 	return run
 }
 

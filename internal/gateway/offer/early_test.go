@@ -6,6 +6,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -77,5 +78,35 @@ func TestNoCopyIsSummonedForACallThatNoBlockHasShownW7(t *testing.T) {
 	r.waiting.noteShown(1, r.block)
 	if ops := r.ifSilent(now.Add(time.Minute)); len(ops) == 0 {
 		t.Error("it stays though a block has shown the call")
+	}
+}
+
+// The worker would reserve for them twice, and its later votes would count on both.
+func TestCallsAreNotOfferedAgainIfTheirBallotLandsWhileTheyAreReadW7(t *testing.T) {
+	s, run := offeredEarly(t)
+	o := s.pairs[callerOf(run.Pair)]
+	e, op := o.early, opFor(t, s, run, 2)
+	o.received = 2
+	s.review(o)
+	_, reading := s.nextRead()
+	s.landed(e, op, true)
+	inbox := &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{Pair: run.Pair, Received: 2}, Through: 2}
+	for _, offer := range run.Offers {
+		call := &ferryv1.WaitingCall{Index: offer.Index, DeadlineUnixMs: offer.DeadlineUnixMs}
+		inbox.Calls = append(inbox.Calls, call)
+	}
+	runs, err := s.take(&ledgerv1.InboxResponse{Height: streamHeight, Inboxes: []*ledgerv1.Inbox{inbox}}, reading)
+	if len(reading) != 1 || len(runs) > 0 || err != nil {
+		t.Errorf("a read of %d pairs offers %v, and ends with %v", len(reading), runs, err)
+	}
+}
+
+// The margin for passing calls follows that time, and no call that a block has shown must wait for its delivery again.
+func TestTheWaitForADeliveryIsNotTakenForTheWorkersW4(t *testing.T) {
+	s, run := offeredEarly(t)
+	o := s.pairs[callerOf(run.Pair)]
+	before := s.marginMs(o)
+	if s.noteDeadlines(o, 1, contract.Executed, streamTimeMs+9000); s.marginMs(o) != before {
+		t.Errorf("the margin goes from %d to %d ms", before, s.marginMs(o))
 	}
 }

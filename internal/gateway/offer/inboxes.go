@@ -103,7 +103,7 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 		if limit > 0 && o.passBeforeMs > timeMs {
 			limit = min(passingFactor*limit+passingExtra, uint64(s.readStride))
 		}
-		if o.early != nil {
+		if o.tested = o.early; o.early != nil {
 			limit = uint64(len(o.early.unsure))
 		}
 		planned += min(limit, o.unread())
@@ -171,8 +171,8 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 			s.blocked = append(s.blocked, o)
 			continue
 		}
-		if o.early != nil {
-			s.compare(o.early, inbox)
+		if o.tested != nil {
+			s.compare(o.tested, inbox)
 		} else if calls := s.sift(o, inbox); len(calls) > 0 {
 			run := s.runOf(o, status.Pair, calls)
 			if runs = append(runs, run); run.Restart {

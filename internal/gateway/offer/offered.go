@@ -54,6 +54,8 @@ type offered struct {
 	unknown bool
 	// early is the pair's early run, until its calls are known to have arrived or its round to be over.
 	early *early
+	// tested is what that was when the read in progress began. Such a read is of calls that have been offered.
+	tested *early
 	// room is how many calls the read in progress may offer.
 	room   uint64
 	recent tally
