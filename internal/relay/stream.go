@@ -26,8 +26,8 @@ const (
 	// Small responses do not keep it past echoTimeout with no echo, which an audit waits for.
 	echoTimeout = time.Minute
 
-	// maxQueuedBytes bounds the deliveries that wait for one destination. Small
-	// ones may take as much again, so that a backlog does not shut out live routes.
+	// maxQueuedBytes bounds the deliveries that wait for one destination, unless a route's window is larger. Small
+	// ones may take as much more, so that a backlog does not shut out live routes.
 	maxQueuedBytes = 8 << 20
 	smallBytes     = 64 << 10
 	// requestBytes is where a request is cut, so that the ledger works on one
@@ -43,6 +43,8 @@ type offer struct {
 	kind  offerKind
 	bytes []byte
 	tacit bool
+	// window is that of its route.
+	window int
 }
 
 // The kinds are in the order in which a ledger takes them from a request.
@@ -78,6 +80,8 @@ type stream struct {
 	tracked     map[string]bool
 	offers      []offer
 	queuedBytes int
+	// widest is the largest window among the offers since the queue was last empty.
+	widest int
 	// asking says that the next request is to have an echo.
 	asking bool
 	// giveUpAt is zero unless a request awaits a response.
@@ -106,9 +110,13 @@ func newStream(
 func (s *stream) offer(o offer) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	limit := maxQueuedBytes
+	if s.queuedBytes == 0 {
+		s.widest = 0
+	}
+	s.widest = max(s.widest, o.window)
+	limit := max(maxQueuedBytes, s.widest)
 	if len(o.bytes) <= smallBytes {
-		limit *= 2
+		limit += maxQueuedBytes
 	}
 	if s.queuedBytes >= limit {
 		return false

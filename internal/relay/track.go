@@ -171,7 +171,7 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 		return false, false
 	}
 	tacit := t.mayBeTacit(now, parcel)
-	if !t.to.offer(offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit}) {
+	if !t.to.offer(offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit, window: t.core.Window()}) {
 		t.relay.metrics.unqueued.Inc()
 		return false, false
 	}

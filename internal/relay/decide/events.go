@@ -213,6 +213,9 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime(now) {
 			r.role.standDown(now)
 		}
+		if cursor.Pending > old.Pending {
+			r.slowness.moved(now, cursor.Pending < r.head.Segment)
+		}
 		if cursor.Pending > old.Pending && r.behindAt != 0 {
 			r.slowness.observe(now-r.behindAt, r.head.Size)
 		}
@@ -257,6 +260,7 @@ func (r *Route) answered(now time.Duration, answer Answer, bytes int, refusalExp
 	switch answer {
 	case Accepted:
 		r.role.won(bytes)
+		r.pipe.answered.Add(now, r.roundTrips, bytes)
 	case Duplicate:
 		// A burst of duplicates, as after a pause, is one lost race.
 		if r.pipe.idle() {

@@ -50,15 +50,15 @@ const (
 	// the destination's notice often overtakes the source's.
 	forkWait = 2 * time.Second
 
-	// maxFlightBytes bounds unanswered deliveries: 80 MiB/s over a 200 ms link.
-	maxFlightBytes = 16 << 20
+	// Unanswered deliveries are bound by what the destination takes in a round trip, within these limits.
+	leastFlightBytes, maxFlightBytes = 16 << 20, 64 << 20
 	// firstFlightBytes bounds them for a relay that has just stepped in.
 	firstFlightBytes = 64 << 10
 	// Once the destination has been without room, they are bound to one part in fullParts of what it has taken since.
 	fullParts = 16
-	// maxHeldBytes and maxHeldParcels bound what waits for its turn. The rest
-	// is dropped, and read from the source again.
-	maxHeldBytes   = 8 << 20
+	// What waits for its turn is bound in the same way, and by maxHeldParcels. The rest is dropped, and read from the
+	// source again.
+	leastHeldBytes = 8 << 20
 	maxHeldParcels = 256
 )
 

@@ -3,6 +3,8 @@ package decide
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/gauge"
 )
 
 // pipe is the route's deliveries on their way through the relay.
@@ -20,6 +22,8 @@ type pipe struct {
 	spoiled bool
 	// overflowed means that pushes have had to be dropped, far ahead of a backlog.
 	overflowed bool
+	// answered measures the flights that end. It outlasts a reset, which says nothing of the link's speed.
+	answered gauge.Gauge
 }
 
 type flight struct {
@@ -27,7 +31,7 @@ type flight struct {
 	bytes int
 }
 
-func (p *pipe) reset() { *p = pipe{} }
+func (p *pipe) reset() { *p = pipe{answered: p.answered} }
 
 func (p *pipe) idle() bool { return len(p.flights) == 0 }
 
@@ -40,6 +44,9 @@ func (p *pipe) sent(pending uint64) uint64 {
 	}
 	return max(pending, p.flights[len(p.flights)-1].last)
 }
+
+// Window is the bytes that the route needs on their way, by what the destination has lately taken in a round trip.
+func (r *Route) Window() int { return r.pipe.answered.Window(0, maxFlightBytes) }
 
 // hasRoom lets large deliveries and long links fill the pipe, but keeps small
 // deliveries on a short link to two at a time: a relay that wakes from a pause
@@ -57,7 +64,7 @@ func (p *pipe) hold(parcel Parcel) {
 	}
 	p.held = slices.Insert(p.held, at, parcel)
 	p.heldBytes += len(parcel.Bytes)
-	for len(p.held) > 1 && (p.heldBytes > maxHeldBytes || len(p.held) > maxHeldParcels) {
+	for len(p.held) > 1 && (p.heldBytes > p.answered.Window(leastHeldBytes, maxFlightBytes) || len(p.held) > maxHeldParcels) {
 		p.drop(len(p.held) - 1)
 		p.overflowed = true
 	}

@@ -13,6 +13,8 @@ const (
 	// A route has a backlog if its cursor is backlogAge behind, or backlogSegments when the relay first sees it.
 	backlogAge      = 5 * time.Second
 	backlogSegments = 4
+	// After knownStrides moves of the cursor, a relay takes a rest of strideFactor times the longest for a stop.
+	knownStrides, strideFactor = 4, 4
 	// A backlog is measured once in gapEvery.
 	gapEvery = 15 * time.Second
 )
@@ -35,6 +37,20 @@ type slowness struct {
 	losing bool
 	// triedAt is when the relay last began to step in.
 	triedAt time.Duration
+	// The cursor last rose at movedAt, which is zero unless that left it behind. stride is how long it has lately rested
+	// between such moves, of which strides have been seen.
+	movedAt, stride time.Duration
+	strides         int
+}
+
+// moved notes a rise of the cursor that a higher relay has caused.
+func (s *slowness) moved(now time.Duration, behind bool) {
+	if s.movedAt != 0 {
+		s.stride, s.strides = max(now-s.movedAt, s.stride-s.stride/16), s.strides+1
+	}
+	if s.movedAt = 0; behind {
+		s.movedAt = now
+	}
 }
 
 // followPace counts the time that a ledger is out of reach as time behind.
@@ -71,7 +87,8 @@ func (s *slowness) observe(took time.Duration, bytes int) {
 }
 
 // Hesitation is how long to put a Fetch off, in case the cursor moves. A standby that follows a live route goes by
-// the pace that it has seen, and any other relay by the slowest. The first on duty has nobody to wait for, and
+// the pace that it has seen, and so does any relay that has watched a backlog move. Others go by the slowest. The
+// first on duty has nobody to wait for, and
 // nobody waits for a carrier that is losing ground.
 func (r *Route) Hesitation() time.Duration {
 	if r.role.rank == 0 || r.role.carrying || r.slowness.losing || r.head.Segment <= r.cursor.Pending {
@@ -82,7 +99,11 @@ func (r *Route) Hesitation() time.Duration {
 		perKiB = min(perKiB, 2*r.slowness.perKiB)
 	}
 	bytes := min(r.head.Segment-r.cursor.Pending, slowPieceBytes) * uint64(min(r.toldSize, slowPieceBytes))
-	return perKiB * time.Duration(max(int(min(bytes, slowPieceBytes))-smallBytes, 0)>>10)
+	hesitation := perKiB * time.Duration(max(int(min(bytes, slowPieceBytes))-smallBytes, 0)>>10)
+	if r.slowness.strides >= knownStrides {
+		hesitation = min(hesitation, r.role.turn()*strideFactor*r.slowness.stride)
+	}
+	return hesitation
 }
 
 // Informed is false while a relay that steps in awaits the source's answer, without which Hesitation is a guess.

@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect/v2"
 )
 
-// A Transport is a connect.Transport to one server. It has at most one connection, made when a call
+// A Transport is a connect.Transport to one server. It has at most one main connection, made when a call
 // needs it and ended after Config.Ping without one. It is safe for concurrent use.
 type Transport struct {
 	config Config
@@ -81,6 +81,7 @@ func (t *Transport) attempt() (*attempt, error) {
 		t.running.Go(func() {
 			defer t.awaited.Heard() // The next connection is judged afresh.
 			var socket net.Conn
+			began := time.Now()
 			socket, a.err = t.dial(t.life)
 			if t.undialed.Store(a.err != nil); a.err != nil {
 				close(a.done)
@@ -89,6 +90,7 @@ func (t *Transport) attempt() (*attempt, error) {
 			t.awaited.hearUnderTLS(socket)
 			a.conn = newConn(t.life, socket, t.config)
 			a.conn.moved, a.conn.awaited = &t.moved, t.awaited
+			a.conn.sides.dial, a.conn.sides.dialled = t.dial, time.Since(began)
 			t.open.Store(a.conn)
 			defer t.open.CompareAndSwap(a.conn, nil)
 			if t.awaited.Heard(); t.config.Silent != nil {

@@ -41,6 +41,10 @@ type conn struct {
 	timers sync.Mutex
 	// queued has a value when the writer should look.
 	queued chan struct{}
+	// first is the reader's, and says that it is at the connection's first frame.
+	first              bool
+	sides              sides
+	sending, receiving spreading
 
 	// mu also guards the streams' own fields.
 	mu       sync.Mutex
@@ -66,7 +70,7 @@ type unwritten struct {
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
 	c := &conn{
 		socket: socket, config: config, born: time.Now(), queued: make(chan struct{}, 1), streams: map[uint32]*stream{},
-		moved: new(atomic.Int64),
+		moved: new(atomic.Int64), first: true,
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	return c
@@ -82,12 +86,11 @@ func (c *conn) run() {
 	})
 	halves.Go(func() { c.fail(c.write()) })
 	c.fail(c.watch())
-	// Closing TLS politely would wait for a peer that may not be reading.
-	if secure, ok := c.socket.(interface{ NetConn() net.Conn }); ok {
-		_ = secure.NetConn().Close()
+	if !errors.As(context.Cause(c.ctx), new(joining)) {
+		hangUp(c.socket)
 	}
-	_ = c.socket.Close()
 	halves.Wait()
+	c.sides.dialling.Wait()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -183,6 +186,7 @@ func (c *conn) write() error {
 		}
 		c.mu.Lock()
 		out, answered, held, padded := c.out, c.answered, c.unwritten, c.mayDoze && c.urgent
+		spread, mayDoze := len(out) >= largeBytes && c.sides.joined == sideCount && c.sending.ready(&c.sides), c.mayDoze
 		if c.room != nil {
 			close(c.room)
 		}
@@ -191,11 +195,16 @@ func (c *conn) write() error {
 		if out == nil {
 			continue
 		}
-		write := c.socket.Write
-		if padded {
-			write = c.writePadded
+		c.noteBulk(len(out))
+		var err error
+		switch {
+		case spread:
+			err = c.writeSpread(out, mayDoze)
+		case padded:
+			_, err = c.writePadded(out)
+		default:
+			_, err = c.socket.Write(out)
 		}
-		_, err := write(out)
 		for _, message := range held {
 			message.stream.hold(-message.length)
 		}
@@ -214,7 +223,11 @@ func unuse(streams []*stream) {
 
 // Read counts any bytes as a sign of life, since a large message may take longer than a ping may.
 func (c *conn) Read(into []byte) (int, error) {
-	n, err := c.socket.Read(into)
+	var from io.Reader = c.socket
+	if c.receiving.left > 0 {
+		from = &c.receiving
+	}
+	n, err := from.Read(into)
 	c.heard.Store(int64(time.Since(c.born)))
 	if c.awaited != nil {
 		c.awaited.heardPart()
@@ -250,9 +263,10 @@ func (c *conn) read() error {
 		if err != nil {
 			return err
 		}
-		if h.kind != kindMessage {
+		if c.first = false; h.kind != kindMessage {
 			pool.Put(body)
 		} else if h.length >= largeBytes {
+			c.noteBulk(int(h.length))
 			// Its receiver goes first, so that a burst waits in the kernel and passes through one buffer.
 			runtime.Gosched()
 		}
@@ -305,7 +319,11 @@ func (c *conn) dispatch(h header, body []byte) error {
 		c.moved.Add(int64(binary.BigEndian.Uint32(body)))
 	case h.kind == kindPong && len(body) == 0 && c.awaited != nil:
 		c.awaited.Echoed()
+	case h.kind == kindPong && h.call != 0 && len(body) >= len(token{}):
+		return c.agree(h.call, body)
 	case h.kind == kindPong:
+	case h.kind == kindSpread:
+		return c.beginSpread(body)
 	case h.kind == kindOpen && server && s == nil:
 		return c.accept(h.call, string(body))
 	case h.kind == kindOpen, h.kind == 0, h.kind > kindPong:
@@ -314,7 +332,7 @@ func (c *conn) dispatch(h header, body []byte) error {
 	case h.kind == kindMessage:
 		return s.arrive(parcel{body, int(h.length)})
 	case h.kind == kindCredit && len(body) == 4:
-		s.credit = min(creditBytes, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
+		s.credit = min(widestCredit, s.credit+int(min(binary.BigEndian.Uint32(body), 1<<30)))
 		wake.Raise(s.writable)
 	case h.kind == kindEnd && server:
 		s.endInput(io.EOF)

@@ -42,7 +42,7 @@ type Config struct {
 }
 
 const (
-	// creditBytes may be on their way to a stream's receiver, and then one more message of any size.
+	// creditBytes may at first be on their way to a stream's receiver, and then one more message of any size.
 	creditBytes = 4 << 20
 	// messageCharge is added to each message's size, so that credit bounds their number too.
 	messageCharge = 64
@@ -74,6 +74,8 @@ const (
 	kindPing
 	// kindPong answers a ping. One with a body of four bytes is a receipt for so many bytes of messages.
 	kindPong
+	// kindSpread says that so many bytes of frames, as its four bytes count, come next on the sides.
+	kindSpread
 )
 
 const headerBytes = 9

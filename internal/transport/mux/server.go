@@ -3,6 +3,7 @@ package mux
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -56,6 +57,9 @@ func (server *Server) Serve(ctx context.Context, socket net.Conn) {
 	c.run()
 	handlers.Wait()
 	unuse(c.answered)
+	if side, joins := errors.AsType[joining](context.Cause(c.ctx)); joins {
+		server.serveSide(ctx, socket, side)
+	}
 }
 
 func (server *Server) admit(running int, procedure string) (Admission, error) {

@@ -2,7 +2,6 @@ package mux
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/gauge"
 )
 
 // A stream is either end of one call. One goroutine may send while another receives.
@@ -30,6 +30,9 @@ type stream struct {
 	// owed is the credit that the peer has used, and read the part of it that is ready to be returned.
 	owed, read int
 	credit     int
+	// window is the most that the peer may owe, and taken what it follows.
+	window int
+	taken  gauge.Gauge
 	// limit bounds each message that arrives.
 	limit int
 	// admission is a server's. It is refunded once users is zero: the answer is written, and no message is half read.
@@ -53,7 +56,7 @@ type parcel struct {
 func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 	s := &stream{
 		conn: c, call: call, credit: creditBytes, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1),
-		limit: c.config.MaxMessageBytes,
+		limit: c.config.MaxMessageBytes, window: creditBytes,
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	c.streams[call] = s
@@ -61,7 +64,7 @@ func (c *conn) newStream(ctx context.Context, call uint32) *stream {
 }
 
 func (s *stream) arrive(p parcel) error {
-	if s.owed >= creditBytes || s.ended != nil {
+	if s.owed >= s.window || s.ended != nil {
 		return errProtocol
 	}
 	s.inbox, s.owed = append(s.inbox, p), s.owed+p.length+messageCharge
@@ -79,6 +82,7 @@ func (s *stream) endInput(err error) {
 func (s *stream) finish(err error) {
 	s.endInput(err)
 	s.finished = true
+	s.narrow()
 	wake.Raise(s.writable)
 	delete(s.conn.streams, s.call)
 }
@@ -93,9 +97,7 @@ func (s *stream) take() (p parcel) {
 	}
 	s.read += p.length + messageCharge
 	if s.read >= creditBytes/4 && s.ended == nil {
-		s.conn.queue(s.call, kindCredit, binary.BigEndian.AppendUint32(nil, uint32(s.read)))
-		s.conn.flush()
-		s.owed, s.read = s.owed-s.read, 0
+		s.returnCredit()
 	}
 	return p
 }

@@ -59,6 +59,8 @@ type debt struct {
 type payer struct {
 	net.Conn
 	evicted bool
+	// end, if set, ends what closing the connection might not: its reader may be waiting on a side connection.
+	end func()
 	// single and streamed are its unread bytes.
 	single, streamed atomic.Int64
 }
@@ -66,6 +68,9 @@ type payer struct {
 func (p *payer) evict() {
 	p.evicted = true
 	_ = p.Close()
+	if p.end != nil {
+		p.end()
+	}
 }
 
 type payerKey struct{}

@@ -197,7 +197,9 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 			mux.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				if handlers.TryRLock() {
 					defer handlers.RUnlock()
-					ctx := withConn(ctx, conn)
+					ctx, end := context.WithCancel(withConn(ctx, conn))
+					defer end()
+					ctx.Value(payerKey{}).(*payer).end = end
 					dozerOf(ctx).stopProbing()
 					framed, state := framed, conn.ConnectionState()
 					framed.Admit = func(procedure string) (mux.Admission, error) {
