@@ -40,6 +40,8 @@ type told struct {
 	// unevenAt is since when the route has been blocked or its ends have differed, and offeredAt and watchedAt since
 	// when a delivery and a watch have awaited the destination's answer. Each is zero otherwise.
 	unevenAt, offeredAt, watchedAt time.Duration
+	// bulkyUntil is bulkyFor after the route's last large delivery.
+	bulkyUntil time.Duration
 }
 
 func (t *told) note(now time.Duration) {
@@ -224,7 +226,8 @@ func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duratio
 				return fault{words: words, ofSource: true}
 			}
 		} else if first.to == s && last.to == s && !last.closed {
-			found = cmp.Or(found, panel.ofDestination(t.source.name, first, last))
+			lags := t.mayLag(panel, last.told, l.relay.now())
+			found = cmp.Or(found, panel.ofDestination(t.source.name, first, last, lags))
 		}
 	}
 	return found
@@ -256,13 +259,14 @@ func (p panel) ofSource(peer string, first, last account) string {
 	return ""
 }
 
-func (p panel) ofDestination(peer string, first, last account) fault {
+// ofDestination does not blame a node for being ahead of the others, or fuller, if they may only lag.
+func (p panel) ofDestination(peer string, first, last account, lags bool) fault {
 	switch {
-	case !p.bearsOut(peer, func(e routeEnds) bool { return e.cursor >= min(first.cursor, last.cursor) }):
+	case !lags && !p.bearsOut(peer, func(e routeEnds) bool { return e.cursor >= min(first.cursor, last.cursor) }):
 		return fault{words: "it claims a delivery from " + peer + " that they lack", unshared: true}
 	case p.bearsOut(peer, func(e routeEnds) bool { return e.cursor > last.cursor }):
 		return fault{words: "it has not told of a delivery from " + peer}
-	case first.blocked && last.blocked && !p.bearsOut(peer, func(e routeEnds) bool { return !e.open }):
+	case !lags && first.blocked && last.blocked && !p.bearsOut(peer, func(e routeEnds) bool { return !e.open }):
 		return fault{words: "it takes nothing from " + peer + ", and they do"}
 	case first.settled && first.offeredAt != 0 && last.offeredAt == first.offeredAt:
 		return fault{words: "it ignores a delivery from " + peer}

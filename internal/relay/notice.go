@@ -5,6 +5,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/wire/hold"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -23,6 +24,9 @@ func (t *track) head(now time.Duration, notice *ledgerv1.Head, block int) {
 	}
 	if head.Segment != t.told.head {
 		t.told.head, t.busyAt = head.Segment, now
+	}
+	if head.Size >= hold.MaxBytes {
+		t.told.bulkyUntil = now + bulkyFor
 	}
 	t.core.Head(now, head)
 }

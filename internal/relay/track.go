@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/hold"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -57,6 +58,8 @@ type track struct {
 	// assuring says that an errand is bringing the source's word. The next waits for mayAssureAt.
 	assuring    bool
 	mayAssureAt time.Duration
+	// shared belongs to the audit of the destination.
+	shared shared
 }
 
 func newTrack(r *relay, e ends) *track {
@@ -90,7 +93,7 @@ func (t *track) advance(event func(now time.Duration)) {
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
-		t.to, t.offeredTo, t.told = s, nil, told{head: t.told.head}
+		t.to, t.offeredTo, t.told = s, nil, told{head: t.told.head, bulkyUntil: t.told.bulkyUntil}
 		t.core.DestinationConnected(s != nil)
 	}
 	t.announce()
@@ -175,7 +178,9 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 		t.relay.metrics.unqueued.Inc()
 		return false, false
 	}
-	t.offeredAt = now
+	if t.offeredAt = now; len(parcel.Bytes) >= hold.MaxBytes {
+		t.told.bulkyUntil = now + bulkyFor
+	}
 	t.relay.metrics.bytes.Add(float64(len(parcel.Bytes)))
 	if tacit {
 		t.assumeAccepted(now, head)

@@ -28,7 +28,7 @@ type body struct {
 	raw []byte
 	// height is the last block when it arrived.
 	height int64
-	// position is where it ends in all that this node has forwarded, or zero if a peer sent it.
+	// position is where it ends in all that this node has let out, or unspread before that, or zero if a peer sent it.
 	position uint64
 }
 
@@ -45,16 +45,28 @@ func newBodies(maxBytes int) *bodies {
 	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, ids: map[*byte]hash{}, wants: map[*want]bool{}}
 }
 
-func (b *bodies) add(raw []byte, position uint64) {
+func (b *bodies) add(raw []byte, position uint64) hash {
 	id := sha256.Sum256(raw)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for w := range b.wants {
 		w.take(id, raw)
 	}
-	if _, known := b.held[id]; !known && b.bytes+len(raw)+len(b.held)*heldBytes <= b.maxBytes {
+	if held, known := b.held[id]; known && held.position == unspread && position == 0 {
+		b.held[id] = body{held.raw, b.height, 0}
+	} else if !known && b.bytes+len(raw)+len(b.held)*heldBytes <= b.maxBytes {
 		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
 		b.ids[firstByte(raw)] = id
+	}
+	return id
+}
+
+// place gives an unspread transaction its position. Only from then on does it age.
+func (b *bodies) place(id hash, position uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if held := b.held[id]; held.position == unspread {
+		b.held[id] = body{held.raw, b.height, position}
 	}
 }
 
@@ -150,7 +162,7 @@ func (b *bodies) advance(height int64, included []hash) {
 		drop(id)
 	}
 	for id, held := range b.held {
-		if held.height < height-keptHeights {
+		if held.height < height-keptHeights && held.position != unspread {
 			drop(id)
 		}
 	}

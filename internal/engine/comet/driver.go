@@ -180,7 +180,7 @@ func (n *node) resume() error {
 	if err := n.recallProof(); err != nil {
 		return err
 	}
-	n.forwarder.bodies.advance(height, nil)
+	n.forwarder.advance(height, nil, n.core.Seats())
 	for _, waiting := range n.chain.unattested {
 		if err := n.chain.mark(waiting); err != nil {
 			return err

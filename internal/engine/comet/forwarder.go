@@ -46,6 +46,8 @@ const (
 	askGap = 100 * time.Millisecond
 	// maxListed bounds the hashes in such a request.
 	maxListed = 16 << 10
+	// maxNeededBytes bounds the bodies that one peer has asked for and not been sent.
+	maxNeededBytes = 2 * MaxBlockBytes
 )
 
 // forwarder sends each transaction that a client gives this node to every other node, so that
@@ -61,8 +63,10 @@ type forwarder struct {
 	open atomic.Bool
 
 	mu sync.Mutex
-	// position counts the bytes forwarded.
+	// position counts the bytes let out. The rest wait until the seats have room.
 	position uint64
+	waiting  turns
+	seats    decide.Seats
 	feeds    map[int]*feed
 	// held waits for the alarm, which rings at due. holding says that the host allowed some of it to wait.
 	held    run
@@ -74,20 +78,12 @@ type forwarder struct {
 	measuredBytes int
 }
 
-// feed is one peer's link. Its fields are guarded by the forwarder's lock.
-type feed struct {
-	*mesh.Link
-	received uint64
-	lag      time.Duration
-	// asked is the time of the last request for its mempool, which may be in the future.
-	asked time.Time
-}
-
 // spread returns the position up to which forwarded transactions have reached a quorum, or soon will.
 // A block that waited for more could be voted down for being slow.
 func (f *forwarder) spread(seats decide.Seats) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.seats = seats
 	f.release() // a block that is cut off the timetable may name what is held
 	// Only a node with a seat cuts blocks, so there is at least its own.
 	received := decide.BySeat(seats, f.position, func(peer int) (uint64, bool) {
@@ -138,7 +134,9 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.feeds, link.Peer)
+		f.giveTurns()
 	}()
+	link.Pull(func() []mesh.Message { return f.pull(from) })
 	link.Send([]byte{unwatchedMessage}, nil)
 	if f.open.Load() {
 		f.ask(from)
@@ -180,11 +178,11 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 			from.received = r.UpTo(f.position)
 			f.mu.Unlock()
 		case missedMessage:
-			f.resend(link, r.Rest())
+			f.resend(from, r.Rest())
 		case againMessage:
 			f.offer(from, f.bodies.get(r.Hash()).raw, "")
 		case fetchMessage:
-			f.sendBodies(link, &r)
+			f.sendBodies(from, &r)
 		case bodyMessage:
 			f.bodies.add(r.Rest(), 0)
 		}
@@ -192,15 +190,21 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 }
 
 // sendBodies answers a fetchMessage, up to the first place that the manifest lacks.
-func (f *forwarder) sendBodies(link *mesh.Link, r *codec.Reader) {
-	c := f.recent.content(r.Int(), r.Hash())
-	for c != nil && r.Len() > 0 {
+func (f *forwarder) sendBodies(to *feed, r *codec.Reader) {
+	var txs []forwarded
+	for c := f.recent.content(r.Int(), r.Hash()); c != nil && r.Len() > 0 && len(txs) < len(c.bodies); {
 		place := r.Uint()
 		if r.Err() != nil || place >= uint64(len(c.bodies)) {
-			return
+			break
 		}
-		link.Send([]byte{bodyMessage}, c.bodies[place])
+		txs = append(txs, forwarded{id: c.txs[place], raw: c.bodies[place]})
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if to.need(txs); bytesOf(to.needed)+len(to.needed)*heldBytes > maxNeededBytes {
+		to.Drop()
+	}
+	to.Wake()
 }
 
 func (f *forwarder) offer(from *feed, raw []byte, carrier string) {
@@ -213,16 +217,28 @@ func (f *forwarder) offer(from *feed, raw []byte, carrier string) {
 	}
 }
 
-func (f *forwarder) resend(link *mesh.Link, listed []byte) {
+// resend answers a missedMessage, in place of what is left of the last answer. It leaves out what the peer is to be
+// sent anyway.
+func (f *forwarder) resend(to *feed, listed []byte) {
 	has := map[hash]bool{}
 	for r := codec.NewReader(listed); r.Len() >= sha256.Size; {
 		has[r.Hash()] = true
 	}
+	var missed []forwarded
 	for _, tx := range f.host.Pending() {
-		if id, _ := f.bodies.identify(tx.Raw); has[id] {
-			link.Send([]byte{againMessage}, id[:])
-		} else {
-			link.Send(forwarded{}.head(forwardMessage), tx.Raw)
+		switch id, position := f.bodies.identify(tx.Raw); {
+		case has[id]:
+			missed = append(missed, forwarded{id: id})
+		case position != unspread:
+			missed = append(missed, forwarded{id: id, raw: tx.Raw})
 		}
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	owed := map[hash]bool{}
+	for _, t := range to.fresh {
+		owed[t.id] = true
+	}
+	to.missed = slices.DeleteFunc(missed, func(t forwarded) bool { return owed[t.id] })
+	to.Wake()
 }

@@ -12,9 +12,15 @@ const lagEvery = 5 * time.Second
 
 // forwarded is a transaction on its way from the node that a client gave it to.
 type forwarded struct {
+	id hash
+	// raw is nil if the peer has it, and need only be told its hash.
 	raw      []byte
 	carrier  string
 	position uint64
+	// serial orders those that wait for a turn.
+	serial uint64
+	// note, if set, is a message that keeps its place among the transactions, and is sent instead of one.
+	note []byte
 }
 
 func (t forwarded) head(kind byte) []byte {
@@ -31,12 +37,13 @@ func (r *run) add(t forwarded) { r.txs, r.bytes = append(r.txs, t), r.bytes+len(
 
 func (r *run) full() bool { return r.bytes >= hold.MaxRunBytes || len(r.txs) >= hold.MaxRun }
 
-// forward has a transaction reach the peers within a time, and after all that came before it. It never blocks.
+// forward has a transaction reach the peers within a time if the links have room, and after those of its queue
+// that came before it. It never blocks.
 func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
+	id := f.bodies.add(raw, unspread)
 	f.mu.Lock()
-	f.position += uint64(len(raw))
-	position := f.position
-	f.held.add(forwarded{raw, carrier, position})
+	defer f.mu.Unlock()
+	f.held.add(forwarded{id: id, raw: raw, carrier: carrier})
 	f.holding = f.holding || within > 0
 	wait := within - f.greatestLag()
 	switch {
@@ -48,8 +55,6 @@ func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
 		f.alarm.Reset(wait)
 		f.due = time.Now().Add(wait)
 	}
-	f.mu.Unlock()
-	f.bodies.add(raw, position)
 }
 
 func (f *forwarder) releaseNow() {
@@ -58,19 +63,20 @@ func (f *forwarder) releaseNow() {
 	f.release()
 }
 
-// release sends what is held. It needs the lock.
+// release lets out what is held, or has it wait for its turn. It needs the lock.
 func (f *forwarder) release() {
 	if f.alarm != nil {
 		f.alarm.Stop()
 	}
-	for i, t := range f.held.txs {
-		kind := byte(runMessage)
-		if i == len(f.held.txs)-1 {
-			kind = forwardMessage
-		}
-		head := t.head(kind)
-		for _, to := range f.feeds {
-			to.Send(head, t.raw)
+	if len(f.held.txs) == 0 {
+		return
+	}
+	roomy := len(f.waiting.queues) == 0 && f.hasRoom()
+	for _, t := range f.held.txs {
+		if roomy {
+			f.letOut(t)
+		} else {
+			f.waiting.add(t)
 		}
 	}
 	larger := min(f.held.bytes, hold.MaxRunBytes) > 2*f.measuredBytes
@@ -78,6 +84,7 @@ func (f *forwarder) release() {
 		f.measureLag()
 	}
 	f.held, f.holding = run{}, false
+	f.wakeLinks()
 }
 
 // measureLag has each peer say how much later than this node's clock its own reads once it has taken a run. That is
@@ -86,7 +93,7 @@ func (f *forwarder) measureLag() {
 	f.measured, f.measuredBytes = time.Now(), f.held.bytes
 	head := codec.AppendUints([]byte{clockMessage}, uint64(f.measured.UnixMicro()))
 	for _, to := range f.feeds {
-		to.Send(head, nil)
+		to.owe(forwarded{note: head})
 	}
 }
 

@@ -251,8 +251,8 @@ func (n *node) servePeers() error {
 			{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
 			{
 				MaxMessageBytes: max(cfg.BlockBytes, limit.DeliveryBytes) + 1024,
-				// The admin may raise the capacity while the links are open.
-				MaxQueuedBytes: max(waitingBytes(cfg.BlockBytes), 2*MaxBlockBytes), Serve: n.forwarder.serve,
+				// Transactions are pulled, so only requests and receipts are queued.
+				MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.forwarder.serve,
 			},
 		}}
 	return mesh.Run(n.ctx, config)

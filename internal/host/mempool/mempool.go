@@ -376,6 +376,17 @@ func (p *Pool) queueOf(raw []byte) *queue {
 	return nil
 }
 
+// QueueOf names the queue that an encoded transaction would wait in. Order matters only within a queue.
+func QueueOf(raw []byte) string {
+	if session, _, err := txn.Peek(raw); err == nil {
+		return string(session.Signer[:])
+	}
+	if a, err := route.DecodeAnnouncement(raw); err == nil {
+		return a.Ledger
+	}
+	return route.SourceOf(raw)
+}
+
 // Find returns the waiting transaction with this encoding, or nil.
 func (p *Pool) Find(raw []byte) *txn.Tx {
 	if q := p.queueOf(raw); q != nil {

@@ -18,6 +18,7 @@ import (
 // an otherwise idle process more than the message does.
 type quietConn struct {
 	net.Conn
+	socket  syscall.RawConn
 	in, out direction
 	// pacer is nil if the kernel does not tell the peer's window.
 	pacer *pacer
@@ -33,7 +34,7 @@ func quieten(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	c := &quietConn{Conn: conn}
+	c := &quietConn{Conn: conn, socket: raw}
 	if tellsWindow(raw) {
 		c.pacer = &pacer{socket: raw}
 	}

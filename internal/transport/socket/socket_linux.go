@@ -2,6 +2,7 @@ package socket
 
 import (
 	"errors"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +16,13 @@ func BoundSilence(_, _ string, conn syscall.RawConn) error {
 		setErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(CutTimeout.Milliseconds()))
 	})
 	return errors.Join(err, setErr)
+}
+
+// LimitUnsent has the writer of a connection from Tune wait while the kernel has so many bytes that it has yet to send.
+func LimitUnsent(tuned net.Conn, bytes int) {
+	if quiet, is := tuned.(*gatheringConn).Conn.(*quietConn); is {
+		_ = quiet.socket.Control(func(fd uintptr) { // It fails only on a closed connection.
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+		})
+	}
 }

@@ -15,3 +15,6 @@ func quieten(conn net.Conn) net.Conn { return conn }
 
 // LowWaterOf changes nothing: only Linux is known to wake a waiting reader when that is lowered.
 func LowWaterOf(net.Conn) func(bytes int) { return func(int) {} }
+
+// LimitUnsent leaves the kernel's send buffer as the only limit.
+func LimitUnsent(net.Conn, int) {}

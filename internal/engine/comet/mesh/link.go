@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/ferry/internal/transport/socket"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -20,6 +21,8 @@ const (
 	bufferBytes = 16 << 10
 	// queuedBytes is what a queued message costs beside its own bytes.
 	queuedBytes = 64
+	// unsentBytes keep a fast link busy while its writer is woken.
+	unsentBytes = 128 << 10
 )
 
 // Link is one open connection. Each message is its length as a varint, and then its bytes.
@@ -38,19 +41,21 @@ type Link struct {
 	heard atomic.Int64
 
 	mu     sync.Mutex
-	queue  []outgoing
+	queue  []Message
 	queued int
+	pull   func() []Message
 	more   wake.Signal
 	closed chan struct{}
 	writer sync.WaitGroup
 }
 
-type outgoing struct{ head, body []byte }
+// A Message is its head followed by its body.
+type Message struct{ Head, Body []byte }
 
 // writeTo leaves any error in the buffer, which keeps it for Flush.
-func (m outgoing) writeTo(out *bufio.Writer) {
-	_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(m.head)+len(m.body))), m.head...))
-	_, _ = out.Write(m.body)
+func (m Message) writeTo(out *bufio.Writer) {
+	_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(m.Head)+len(m.Body))), m.Head...))
+	_, _ = out.Write(m.Body)
 }
 
 func newLink(conn *tls.Conn, peer int, lane Lane, watched bool, tamper Tamper) *Link {
@@ -70,9 +75,22 @@ func (l *Link) Send(head, body []byte) {
 		l.Drop()
 		return
 	}
-	l.queue = append(l.queue, outgoing{head, body})
+	l.queue = append(l.queue, Message{head, body})
 	wake.Raise(l.more)
 }
+
+// Pull has the link ask for messages after each Wake, and after each write until there are none. What Send has queued
+// goes first. The kernel then takes little that it cannot send at once, so the choice is made as late as can be.
+func (l *Link) Pull(next func() []Message) {
+	socket.LimitUnsent(l.conn.NetConn(), unsentBytes)
+	l.mu.Lock()
+	l.pull = next
+	l.mu.Unlock()
+	l.Wake()
+}
+
+// Wake says that there may be something to pull.
+func (l *Link) Wake() { wake.Raise(l.more) }
 
 // Receive waits for the next message.
 func (l *Link) Receive() ([]byte, error) {
@@ -137,19 +155,25 @@ func (l *Link) write() {
 			return
 		}
 		l.mu.Lock()
-		queue := l.queue
+		queue, written, pull := l.queue, l.queued, l.pull
 		l.queue = nil
 		l.mu.Unlock()
-
-		written := 0
+		if pull != nil {
+			if pulled := pull(); len(pulled) > 0 {
+				queue = append(queue, pulled...)
+				l.Wake()
+			}
+		}
+		if len(queue) == 0 {
+			continue
+		}
 		for _, message := range queue {
-			written += queuedBytes + len(message.head) + len(message.body)
 			if l.tamper == nil {
 				message.writeTo(out)
 				continue
 			}
-			for _, told := range l.tamper(l.Peer, slices.Concat(message.head, message.body)) {
-				outgoing{body: told}.writeTo(out)
+			for _, told := range l.tamper(l.Peer, slices.Concat(message.Head, message.Body)) {
+				Message{Body: told}.writeTo(out)
 			}
 		}
 		if out.Flush() != nil {
