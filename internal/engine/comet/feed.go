@@ -31,8 +31,9 @@ type feed struct {
 	needed, missed, fresh []forwarded
 	// owedBytes are those of fresh. Those of the last pull count too, until the next.
 	owedBytes, pulledBytes int
-	// sent has when each large body lately went.
-	sent map[hash]time.Time
+	// sent has when each large body lately went, and writing has those of the last pull.
+	sent    map[hash]time.Time
+	writing []hash
 }
 
 func (f *feed) owe(t forwarded) { f.fresh, f.owedBytes = append(f.fresh, t), f.owedBytes+len(t.raw) }
@@ -40,6 +41,10 @@ func (f *feed) owe(t forwarded) { f.fresh, f.owedBytes = append(f.fresh, t), f.o
 // next returns the messages for one write.
 func (f *feed) next(now time.Time) (messages []mesh.Message) {
 	f.owedBytes, f.pulledBytes = f.owedBytes-f.pulledBytes, 0
+	for _, id := range f.writing {
+		f.sent[id] = now
+	}
+	f.writing = f.writing[:0]
 	for len(f.needed) > 0 {
 		for _, t := range takeRun(&f.needed) {
 			if f.sendsFirst(t, now) {
@@ -104,7 +109,7 @@ func (f *feed) sendsFirst(t forwarded, now time.Time) bool {
 	if f.sent == nil {
 		f.sent = map[hash]time.Time{}
 	}
-	f.sent[t.id] = now
+	f.sent[t.id], f.writing = now, append(f.writing, t.id)
 	return true
 }
 
