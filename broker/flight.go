@@ -35,13 +35,17 @@ type flight struct {
 	sinceMs int64
 	// room is what the peer's last segment offered (R28).
 	room uint64
+	// link ends the route's record.
+	link narrowness
 }
 
 func (f *flight) append(out []byte) []byte {
 	return codec.AppendUints(out, f.load, f.limit, f.tripMs, uint64(f.sinceMs), f.room)
 }
 
-func (f *flight) read(r *codec.Reader) { *f = flight{r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Uint()} }
+func (f *flight) read(r *codec.Reader) {
+	*f = flight{load: r.Uint(), limit: r.Uint(), tripMs: r.Uint(), sinceMs: r.Int(), room: r.Uint()}
+}
 
 // hasRoom reports whether a call may follow so much more load. So the last one may go over the limit.
 func (f *flight) hasRoom(drafted uint64) bool { return f.limit == 0 || f.load+drafted < f.limit }
@@ -79,6 +83,7 @@ func (b *Block) pace(r *peerRoutes) {
 	if r.unsealed.calls.len() == 0 {
 		f.limit = 0
 	}
+	b.followLink(r, &before, blockMs)
 	if f.limit == 0 && f.sinceMs != 0 && b.nowMs-f.sinceMs > int64(2*f.targetMs(blockMs)+graceMs) {
 		f.limit = max(before.load, firstFlight)
 		r.dirty = r.dirty || r.unsealed.calls.len() > 0

@@ -87,6 +87,7 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 		if d.segmentBytes != r.peer.Send.SegmentBytes {
 			b.takeBack(r, d.add)
 		}
+		b.putLightPairsFirst(r)
 		return
 	}
 	ownBytes, drains := d.size, r.drainsOutboxes()

@@ -80,7 +80,7 @@ func (r *peerRoutes) append(out []byte) []byte {
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
 	out = r.told.append(r.known.append(r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))))
 	out = r.unsealed.parked.append(r.unsealed.answers.append(r.ready.answers.append(r.flight.append(out))))
-	return append(out, mendedRoute)
+	return r.flight.link.append(append(out, mendedRoute))
 }
 
 func (b *Block) saveRoutes(r *peerRoutes) {
@@ -134,6 +134,9 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	// That of rules 5 ends here at the latest.
 	if in.Len() > 0 && in.Byte() != mendedRoute {
 		in.Fail()
+	}
+	if in.Len() > 0 {
+		r.flight.link.read(in)
 	}
 }
 
