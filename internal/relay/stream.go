@@ -43,8 +43,15 @@ type offer struct {
 	kind  offerKind
 	bytes []byte
 	tacit bool
-	// window is that of its route.
+	// source and window are those of a delivery's route.
+	source string
 	window int
+}
+
+// passes lets a small delivery go ahead of another route's backlog.
+func (o offer) passes(other offer) bool {
+	return o.kind == deliveryOffer && other.kind == deliveryOffer && o.source != other.source &&
+		len(o.bytes) <= smallBytes && len(other.bytes) > smallBytes
 }
 
 // The kinds are in the order in which a ledger takes them from a request.
@@ -121,7 +128,11 @@ func (s *stream) offer(o offer) bool {
 	if s.queuedBytes >= limit {
 		return false
 	}
-	s.offers = append(s.offers, o)
+	at := len(s.offers)
+	for at > 0 && o.passes(s.offers[at-1]) {
+		at--
+	}
+	s.offers = slices.Insert(s.offers, at, o)
 	s.queuedBytes += len(o.bytes)
 	if o.tacit {
 		wake.Raise(s.wake)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -100,5 +101,22 @@ func TestAGreetingIsAwaitedForLongerWhileItsConnectionMoves(t *testing.T) {
 				t.Errorf("with bytes for %v, it waited for %v, and ended with %v", moving, took, s.ctx.Err())
 			}
 		})
+	}
+}
+
+func TestR9ASmallDeliveryPassesOnlyAnotherRoutesBacklog(t *testing.T) {
+	ctx, abort := context.WithCancelCause(t.Context())
+	defer abort(nil)
+	s := newStream(ctx, abort, func() time.Duration { return 1 }, func(time.Duration) time.Duration { return 0 })
+	for i, source := range []string{"b", "a", "a", "b", "b", "a"} {
+		size := map[bool]int{true: smallBytes + 1, false: 1}[i < 3]
+		s.offer(offer{kind: deliveryOffer, source: source, bytes: bytes.Repeat([]byte{'0' + byte(i)}, size)})
+	}
+	order := ""
+	for _, delivery := range s.take().GetDeliveries() {
+		order += string(delivery[:1])
+	}
+	if order != "034125" {
+		t.Errorf("they went in the order %s", order)
 	}
 }

@@ -174,7 +174,8 @@ func (t *track) send(now time.Duration, parcel decide.Parcel) (sent, assumed boo
 		return false, false
 	}
 	tacit := t.mayBeTacit(now, parcel)
-	if !t.to.offer(offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit, window: t.core.Window()}) {
+	o := offer{kind: deliveryOffer, bytes: parcel.Bytes, tacit: tacit, source: t.source.name, window: t.core.Window()}
+	if !t.to.offer(o) {
 		t.relay.metrics.unqueued.Inc()
 		return false, false
 	}

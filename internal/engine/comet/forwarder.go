@@ -159,6 +159,9 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 				link.Send(codec.AppendUints([]byte{receivedMessage}, position), nil)
 			}
 			f.bodies.add(raw, 0)
+			if link.Senior && len(raw) >= largeBytes {
+				f.yieldTo(raw, time.Now())
+			}
 			arrived.add(forwarded{raw: raw, carrier: carrier})
 			if message[0] == forwardMessage || arrived.full() {
 				f.take(from, arrived.txs)

@@ -79,6 +79,7 @@ func (f *forwarder) release() {
 			f.waiting.add(t)
 		}
 	}
+	f.giveTurns()
 	larger := min(f.held.bytes, hold.MaxRunBytes) > 2*f.measuredBytes
 	if f.holding && (larger || time.Since(f.measured) > lagEvery) {
 		f.measureLag()

@@ -34,6 +34,7 @@ type turns struct {
 type turn struct {
 	txs    []forwarded
 	served int
+	yield  yield
 }
 
 func (w *turns) add(t forwarded) {
@@ -49,13 +50,16 @@ func (w *turns) add(t forwarded) {
 	w.queues[name].txs = append(w.queues[name].txs, t)
 }
 
-// take gives the turn to the queue that will have had the fewest bytes after it. One must be waiting.
-func (w *turns) take() forwarded {
+// take gives the turn to the queue that will have had the fewest bytes after it. It reports whether any took it.
+func (w *turns) take(now time.Time) (forwarded, bool) {
 	name, least := "", math.MaxInt
 	for other, q := range w.queues {
-		if after := q.served + len(q.txs[0].raw); after < least {
+		if after := q.served + len(q.txs[0].raw); after < least && !now.Before(q.yield.until) {
 			name, least = other, after
 		}
+	}
+	if least == math.MaxInt {
+		return forwarded{}, false
 	}
 	q := w.queues[name]
 	t := q.txs[0]
@@ -65,7 +69,7 @@ func (w *turns) take() forwarded {
 		w.served = max(w.served, least)
 		delete(w.queues, name)
 	}
-	return t
+	return t, true
 }
 
 // hasRoom reports whether a quorum has room, or all of the connected seats if those are fewer. It needs the lock.
@@ -98,7 +102,11 @@ func (f *forwarder) letOut(t forwarded) {
 func (f *forwarder) giveTurns() {
 	before := f.position
 	for len(f.waiting.queues) > 0 && f.hasRoom() {
-		f.letOut(f.waiting.take())
+		t, taken := f.waiting.take(time.Now())
+		if !taken {
+			break
+		}
+		f.letOut(t)
 	}
 	if f.position > before {
 		f.wakeLinks()
@@ -155,6 +163,7 @@ func (f *forwarder) dropLapsed() {
 			lapsed := t.serial <= added && !pending[t.id]
 			if lapsed {
 				f.bodies.place(t.id, 0)
+				q.yield.spared += len(t.raw)
 			}
 			return lapsed
 		})

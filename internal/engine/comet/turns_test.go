@@ -143,3 +143,26 @@ func TestAPeerThatKeepsAskingForABodyGetsItAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogThatASeniorPeerIsSendingWaitsWhileBlocksTakeIt(t *testing.T) {
+	f := newFan(t)
+	flood, now := f.flood(4), time.Now()
+	yields := func(after time.Duration) bool {
+		now = now.Add(after)
+		f.yieldTo(flood[0], now)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		_, taken := f.waiting.take(now)
+		return !taken
+	}
+	if !yields(0) || !yields(yieldFor/2) {
+		t.Error("both nodes send it")
+	}
+	if yields(yieldFor / 2) {
+		t.Error("it waits on, though no block has taken any of it")
+	}
+	f.waiting.queues[""].yield.spared = sparedBytes
+	if !yields(0) {
+		t.Error("both nodes send it, though blocks take the other's")
+	}
+}

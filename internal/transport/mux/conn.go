@@ -186,7 +186,7 @@ func (c *conn) write() error {
 		}
 		c.mu.Lock()
 		out, answered, held, padded := c.out, c.answered, c.unwritten, c.mayDoze && c.urgent
-		spread, mayDoze := len(out) >= largeBytes && c.sides.joined == sideCount && c.sending.ready(&c.sides), c.mayDoze
+		spread, mayDoze := len(out) >= largeBytes && c.sides.ready() && c.sending.take(&c.sides), c.mayDoze
 		if c.room != nil {
 			close(c.room)
 		}

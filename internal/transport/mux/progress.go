@@ -87,6 +87,7 @@ func (r bodyReader) Read(into []byte) (int, error) {
 	c := r.conn
 	n, err := c.Read(into)
 	c.moved.Add(int64(n))
+	c.noteArrival(n)
 	c.unreceipted += n
 	if now := time.Duration(c.heard.Load()); c.unreceipted >= receiptBytes && now-c.receiptedAt >= receiptEvery {
 		c.receiptedAt = now

@@ -26,6 +26,8 @@ const (
 	// the side's number.
 	joinPong
 	joinedPong
+	// usePong has the token, and a byte that says whether its sender wants large writes spread.
+	usePong
 )
 
 const (
@@ -34,6 +36,9 @@ const (
 	farTrip, farthest = 20 * time.Millisecond, time.Second
 	// The sides are dialled once bulkBytes have moved in one trip, so that they are there before they are needed.
 	bulkBytes = 256 << 10
+	// They are used from when fastBytes arrive in one trip, until it is half that. On a narrow link, which a queue makes
+	// look long, they would only take the share of other connections.
+	fastBytes = 1 << 20
 	// SideProcedure is what Server.Admit is asked about a side. It is refunded when the side ends.
 	SideProcedure = "side"
 )
@@ -56,6 +61,35 @@ type sides struct {
 	sockets [sideCount]net.Conn
 	// joined counts the sides that the server has. All are used or none.
 	joined int
+	// wanted is the other end's last word on their use.
+	wanted bool
+
+	// These are the reader's. wants is its own last word.
+	arrived gauge.Gauge
+	wants   bool
+}
+
+// ready needs the connection's lock.
+func (s *sides) ready() bool { return s.wanted && s.joined == sideCount }
+
+// noteArrival tells the other end when to use the sides.
+func (c *conn) noteArrival(bytes int) {
+	s := &c.sides
+	trip := time.Duration(s.trip.Load())
+	if trip == 0 {
+		return
+	}
+	s.arrived.Add(time.Duration(c.heard.Load()), trip, bytes)
+	if peak := s.arrived.Peak(); s.wants && peak >= fastBytes/2 || !s.wants && peak < fastBytes {
+		return
+	}
+	var word byte
+	if s.wants = !s.wants; s.wants {
+		word = 1
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.chat(usePong, kindPong, append(s.token[:], word))
 }
 
 // roundTrip is a client's shortest. Until it has had an echo it goes by the dial, which takes two.
@@ -102,7 +136,10 @@ func (c *conn) agree(which uint32, body []byte) error {
 		c.chat(grantPong, kindPong, named[:])
 	case server && which == joinPong && len(rest) == 1 && rest[0] < sideCount && c.first:
 		return joining{named, int(rest[0])}
-	case server || named != s.token || s.askedAt.IsZero():
+	case named != s.token || s.askedAt.IsZero():
+	case which == usePong && len(rest) == 1:
+		s.wanted = rest[0] == 1
+	case server:
 	case which == grantPong && s.trip.Load() == 0:
 		// The answer's own time shows if only a busy moment made the link look long.
 		if trip := min(c.roundTrip(), time.Since(s.askedAt), farthest); trip >= farTrip {

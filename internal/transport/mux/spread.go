@@ -23,8 +23,8 @@ type spreading struct {
 	left, leftOfPiece int
 }
 
-// ready needs the connection's lock.
-func (s *spreading) ready(all *sides) bool {
+// take reports whether all the sides are there. It needs the connection's lock.
+func (s *spreading) take(all *sides) bool {
 	s.sockets = all.sockets
 	return !slices.Contains(s.sockets[:], nil)
 }
@@ -60,7 +60,7 @@ func (c *conn) writeSpread(frames []byte, mayDoze bool) error {
 // beginSpread takes the frame that gives a write's length, under the lock.
 func (c *conn) beginSpread(body []byte) error {
 	s := &c.receiving
-	if len(body) != 4 || s.left > 0 || !s.ready(&c.sides) {
+	if len(body) != 4 || s.left > 0 || !s.take(&c.sides) {
 		return errProtocol
 	}
 	s.left = int(min(binary.BigEndian.Uint32(body), 1<<30))

@@ -29,6 +29,8 @@ const (
 type Link struct {
 	// Peer is the other end's place in Config.Peers.
 	Peer int
+	// Senior says that the other end has the lower key.
+	Senior bool
 
 	conn   *tls.Conn
 	lane   Lane

@@ -283,6 +283,8 @@ func (m *mesh) serve(ctx context.Context, conn *tls.Conn, peer *contact, lane in
 	place.serving.Lock()
 	defer place.serving.Unlock()
 	link := newLink(conn, peer.number, m.Lanes[lane], lane == 0, tamperOf(ctx, lane))
+	self := identity.Public(m.Key)
+	link.Senior = bytes.Compare(peer.Key[:], self[:]) < 0
 	defer link.close()
 	err := m.Lanes[lane].Serve(ctx, link)
 	if lane > 0 || ctx.Err() != nil {
