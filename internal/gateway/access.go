@@ -30,6 +30,8 @@ type access struct {
 	services map[string]*registry.Service
 	rules    uint32
 	expired  map[registry.Key]bool
+	// alone says that the ledger has no other gateway.
+	alone bool
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -57,7 +59,7 @@ type grant struct {
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
 func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
-	next.rules, next.expired = r.InForce().Rules, expired
+	next.rules, next.expired, next.alone = r.InForce().Rules, expired, len(r.Gateways) < 2
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}

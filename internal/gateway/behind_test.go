@@ -8,8 +8,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -84,4 +86,18 @@ func TestAGatewayWhoseDiskHangsLetsGoOfTheCallsThatItHasAccepted(t *testing.T) {
 	if err := drain(stream.Receive); !strings.Contains(err.Error(), "waits for its own disk") {
 		t.Errorf("the stream ended with %v", err)
 	}
+}
+
+// The gateway takes longer than this to find by its lag alone that it is behind.
+func TestAGatewayWithASlowDiskStandsAsideAtOnceIfThereIsAnother(t *testing.T) {
+	t.Parallel()
+	n, _ := start(t, func(l *netfile.LedgerPlan) { l.GatewayCount = 2 })
+	heal := hangDisk(n)
+	hung := time.Now()
+	n.Until("/readyz names the disk", func() bool { return strings.Contains(readiness(n), "waits for its own disk") })
+	if took := time.Since(hung); took > 6*time.Second {
+		t.Errorf("it kept its apps for %v", took)
+	}
+	heal()
+	n.Until("it serves again", func() bool { return readiness(n) == "ready\n" })
 }

@@ -12,11 +12,11 @@ import (
 const (
 	// maxOpenRequests bounds the requests and streams in progress, and maxUploadBytes the messages that have
 	// arrived in part. One token may have half of each.
-	maxOpenRequests = 1 << 16
+	maxOpenRequests = front.MaxStreams / 2
 	maxUploadBytes  = 32 * front.MaxRequestBytes
 	// maxOpenWaits bounds the requests that wait for an outcome, which count as no others. One token's waits for one
 	// peer may have half.
-	maxOpenWaits = 1 << 16
+	maxOpenWaits = front.MaxStreams / 2
 	// maxAwaitedBytes bounds what call streams hold for the calls whose records they are to send. One token may have
 	// half.
 	maxAwaitedBytes = 256 << 20

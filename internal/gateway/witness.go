@@ -13,6 +13,9 @@ import (
 // testifyEvery is shorter than the start of a ledger's nodes.
 const testifyEvery = 500 * time.Millisecond
 
+// A gateway whose disk takes slowNote over one block stands aside, if its apps have another to turn to.
+const slowNote = time.Second
+
 // Witness holds a ledger to the blocks that its gateway has reported, even in an earlier run.
 type Witness struct {
 	// Note returns once the attestation of a block that did any work is durable. Begin does so for any block.
@@ -31,6 +34,9 @@ func (g *gateway) note(block *ledgerv1.Block) error {
 	}
 	g.noting.Store(true)
 	defer g.noting.Store(false)
+	if !g.access.Load().alone && g.outage.Load() == nil {
+		defer time.AfterFunc(slowNote, func() { wake.Raise(g.lagging) }).Stop()
+	}
 	err := g.witness.Note(block)
 	block.Statements, block.Attestation = nil, nil
 	return unwitnessed(err)

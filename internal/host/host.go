@@ -85,6 +85,8 @@ type Config struct {
 	Gossip func(raw []byte, carrier string, within time.Duration)
 	// GossipLag, if set, is how long what Gossip gets takes to reach the other nodes.
 	GossipLag func() time.Duration
+	// Bottlenecks, if set, says what has lately held up the engine's blocks.
+	Bottlenecks func() []*ledgerv1.TroubleReport
 	// Current, if set, fails if another node may have taken this one's place. It is asked before a call is denied.
 	Current func(context.Context) error
 	// FenceObstacle, if set, says why the node could not sign under rules that fence its ledger, or is "".

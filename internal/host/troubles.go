@@ -2,6 +2,8 @@ package host
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +33,9 @@ func (h *Host) troubles(r reading, routes []*ferryv1.RouteStatus) (reports []*le
 	}
 	for _, noted := range []*ledgerv1.TroubleReport{h.engineTrouble.Load(), h.retiredLeft.Load()} {
 		add(noted.GetKind(), "", noted.GetDetail())
+	}
+	if h.config.Bottlenecks != nil {
+		reports = append(reports, h.config.Bottlenecks()...)
 	}
 	if h.config.Disk != nil {
 		free, reserve := h.config.Disk.Space()
@@ -87,7 +92,8 @@ func collectTroubles(reports []*ledgerv1.TroubleReport, emit emitter) {
 	for _, report := range reports {
 		counts[report.Kind]++
 	}
-	for kind := ledgerv1.Trouble(1); int(kind) < len(ledgerv1.Trouble_name); kind++ {
+	for _, number := range slices.Sorted(maps.Keys(ledgerv1.Trouble_name))[1:] {
+		kind := ledgerv1.Trouble(number)
 		emit("troubles", "What this node knows to have stopped calls, or soon to.", counts[kind],
 			prometheus.Labels{"kind": strings.ToLower(strings.TrimPrefix(kind.String(), "TROUBLE_"))})
 	}

@@ -60,7 +60,8 @@ type forwarder struct {
 	bodies *bodies
 	recent *recent
 	// open is false while this node's state is too old to judge transactions.
-	open atomic.Bool
+	open        atomic.Bool
+	bottlenecks bottlenecks
 
 	mu sync.Mutex
 	// position counts the bytes let out. The rest wait until the seats have room.

@@ -17,8 +17,8 @@ type forwarded struct {
 	raw      []byte
 	carrier  string
 	position uint64
-	// serial orders those that wait for a turn.
-	serial uint64
+	// since is when it began to wait for a turn.
+	since time.Time
 	// note, if set, is a message that keeps its place among the transactions, and is sent instead of one.
 	note []byte
 }

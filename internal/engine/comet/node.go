@@ -200,6 +200,7 @@ func (n *node) openHost() (err error) {
 		CutsAtOnce:    n.plan.cutsAtOnce,
 		Reads:         reads,
 		GossipLag:     n.forwarder.lag,
+		Bottlenecks:   n.forwarder.bottlenecks.reports,
 		Sightings:     sightings,
 		Current:       n.checkCurrent,
 		FenceObstacle: n.fenceObstacle,

@@ -27,8 +27,6 @@ type turns struct {
 	queues map[string]*turn
 	// served is what the last queue to have a turn had had before it. A new queue starts from there.
 	served int
-	// added counts all that have ever waited.
-	added uint64
 }
 
 type turn struct {
@@ -45,8 +43,7 @@ func (w *turns) add(t forwarded) {
 	if w.queues[name] == nil {
 		w.queues[name] = &turn{served: w.served}
 	}
-	w.added++
-	t.serial = w.added
+	t.since = time.Now()
 	w.queues[name].txs = append(w.queues[name].txs, t)
 }
 
@@ -102,10 +99,12 @@ func (f *forwarder) letOut(t forwarded) {
 func (f *forwarder) giveTurns() {
 	before := f.position
 	for len(f.waiting.queues) > 0 && f.hasRoom() {
-		t, taken := f.waiting.take(time.Now())
+		now := time.Now()
+		t, taken := f.waiting.take(now)
 		if !taken {
 			break
 		}
+		f.bottlenecks.noteTurn(now, now.Sub(t.since))
 		f.letOut(t)
 	}
 	if f.position > before {
@@ -146,7 +145,7 @@ func (f *forwarder) advance(height int64, included []hash, seats decide.Seats) {
 // dropLapsed ends the wait of what has left the mempool, whose bounds are thus those of the turns too.
 func (f *forwarder) dropLapsed() {
 	f.mu.Lock()
-	waits, added := len(f.waiting.queues) > 0, f.waiting.added
+	waits, listed := len(f.waiting.queues) > 0, time.Now()
 	f.mu.Unlock()
 	if !waits {
 		return
@@ -160,7 +159,7 @@ func (f *forwarder) dropLapsed() {
 	defer f.mu.Unlock()
 	for name, q := range f.waiting.queues {
 		q.txs = slices.DeleteFunc(q.txs, func(t forwarded) bool {
-			lapsed := t.serial <= added && !pending[t.id]
+			lapsed := t.since.Before(listed) && !pending[t.id]
 			if lapsed {
 				f.bodies.place(t.id, 0)
 				q.yield.spared += len(t.raw)

@@ -43,6 +43,10 @@ type Server struct {
 	metrics  prometheus.Registerer
 }
 
+// MaxStreams is what one HTTP/2 connection may have open. It is all that the gateway's shares allow, so those decide who
+// is refused. With fewer, one peer's waits could take them all, and other requests would queue unseen in the client.
+const MaxStreams = 1 << 17
+
 // New checks the options, and reads any certificate.
 func New(options Options, key ed25519.PrivateKey, log *slog.Logger, metrics prometheus.Registerer) (*Server, error) {
 	if err := checkOrigins(options.Origins); err != nil {
@@ -50,7 +54,7 @@ func New(options Options, key ed25519.PrivateKey, log *slog.Logger, metrics prom
 	}
 	config := rpcserver.ServerConfig{
 		Key: key, Host: options.Host, Anonymous: true, MaxMessageBytes: MaxRequestBytes, Logger: log,
-		Options: []connecthttp.Option{content.Codecs()},
+		Options: []connecthttp.Option{content.Codecs()}, Streams: MaxStreams,
 	}
 	if options.PreferCertificate && options.CertificateFile == "" {
 		return nil, errors.New("--prefer-certificate needs --certificate")

@@ -46,7 +46,7 @@ func TestDoctorNamesAGatewayThatRunsButCannotServe(t *testing.T) {
 	gateway := o.Command(t.Context(), "gateway", "port.gateway0", "--network", file)
 	o.Must(gateway.Start())
 	t.Cleanup(func() { _ = gateway.Wait() })
-	o.Eventually("doctor", "process down: port.gateway0", "it runs, but cannot reach its ledger")
+	o.Eventually("doctor", "not serving: port.gateway0", "it runs, but cannot reach its ledger")
 }
 
 func TestAProcessUnderNohupOutlivesItsTerminal(t *testing.T) {

@@ -130,6 +130,7 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 		v.relay(&s.Relays[i])
 	}
 	v.outcomes()
+	v.spareWorkers()
 	for i := range s.Routes {
 		v.unchecked(&s.Routes[i])
 	}
@@ -232,6 +233,9 @@ func processDown(l *Ledger, down Down) Finding {
 		Kind: ProcessDown, Subject: down.Name, From: l.Name,
 		Problem: fmt.Sprintf("it does not serve at %s: %q", down.Address, down.Cause),
 		Next:    fmt.Sprintf("read its log; if it is down, start it with `ferry %s %s`", down.Role, down.Name),
+	}
+	if down.Runs {
+		f.Kind, f.Next = NotServing, "it is running, so read its log for what it waits for"
 	}
 	if down.Hangs {
 		f.Problem += "; it hangs, or its machine is off or cut off"

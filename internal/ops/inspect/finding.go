@@ -41,6 +41,7 @@ const (
 	DealsInDoubt      Kind = "deals in doubt"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
+	NotServing        Kind = "not serving"
 	LostRedundancy    Kind = "lost redundancy"
 	DoubleSigner      Kind = "double signer"
 	FewEndorsers      Kind = "few endorsers"
@@ -54,6 +55,8 @@ const (
 	LostBlock           Kind = "lost block"
 	FewCopies           Kind = "few copies"
 	UnversionedArchive  Kind = "unversioned archive"
+	SlowLinks           Kind = "slow links"
+	SlowDisk            Kind = "slow disk"
 	SlowArchive         Kind = "slow archive"
 	WaitingArchive      Kind = "waiting archive"
 	FillingDisk         Kind = "filling disk"
@@ -64,8 +67,8 @@ const (
 
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
-	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
-	WrongRoot, LedgerAhead,
+	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, SlowLinks, SlowDisk, NotServing,
+	FullDisk, ExpiredRoot, FrozenRoute, WrongRoot, LedgerAhead,
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,
@@ -88,6 +91,8 @@ type Finding struct {
 	waitedMS int64
 	// hearsay says that too few nodes report it for it to explain anything else.
 	hearsay bool
+	// blamesWorker says that it rests on a worker's votes being late.
+	blamesWorker bool
 }
 
 func routeFinding(kind Kind, r *Route, problem, next string) Finding {

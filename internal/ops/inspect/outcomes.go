@@ -108,10 +108,16 @@ func flowFinding(kind Kind, r *Route, callee, problem, next string) Finding {
 	return f
 }
 
+func workerFinding(kind Kind, r *Route, callee, problem, next string) Finding {
+	f := flowFinding(kind, r, callee, problem, next)
+	f.blamesWorker = true
+	return f
+}
+
 func rolledBack(r *Route, callee string, flow Flow) Finding {
 	const clears = "; this clears with the next call that executes, or after ten minutes with none"
 	if flow.Unvoted >= leastUnvoted {
-		return flowFinding(RolledBackCalls, r, callee,
+		return workerFinding(RolledBackCalls, r, callee,
 			fmt.Sprintf("its last %d calls waited for a worker's vote until they were rolled back, the latest %v ago "+
 				"as %s", flow.Unvoted, seconds(flow.AgoMS).Round(time.Second), flow.Reason),
 			fmt.Sprintf("start the worker of %s, or read its log", callee)+clears)
@@ -133,7 +139,7 @@ func slow(r *Route, callee string, flow Flow) Finding {
 	if at := r.Destination; at != nil && at.Recent != nil {
 		if i := slices.IndexFunc(at.Recent.Flows, func(f Flow) bool { return f.Callee == flow.Callee }); i >= 0 {
 			if wait := at.Recent.Flows[i].Minute; m.DelayedBy(&wait) {
-				return flowFinding(SlowWorker, r, callee,
+				return workerFinding(SlowWorker, r, callee,
 					fmt.Sprintf("%s; they waited up to %v for its worker's verdict", problem, seconds(wait.LongestMS)),
 					fmt.Sprintf("find out what the worker of %s waits for, or run more copies of it", callee))
 			}

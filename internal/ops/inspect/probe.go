@@ -52,10 +52,13 @@ func (p probe) ask(ctx context.Context) probed {
 	node := ledgerv1connect.NewLedgerServiceClient(p.link.Client)
 	if p.Role == netfile.RoleGateway {
 		if answer.gateway, err = admin.AskGateway(ctx, p.link.Client); err == nil && !answer.gateway.Serving {
-			err = errors.New("it runs, but cannot reach its ledger or is refused by it")
+			err = errors.New("it runs, but cannot reach its ledger or keep up with it, or is refused by it")
+			answer.Runs = true
 		}
 	} else {
 		answer.said, err = node.Routes(ctx, &ledgerv1.RoutesRequest{})
+		said, worded := errors.AsType[*connect.Error](err)
+		answer.Runs = worded && said.Unwrap() == nil // A failure of the connection has a cause.
 	}
 	if answer.said != nil {
 		answer.survey, _ = node.Survey(ctx, &ledgerv1.SurveyRequest{}) // A node that fails now is no witness.

@@ -101,6 +101,8 @@ type Down struct {
 	Cause   string       `json:"cause"`
 	// Silent says that it gave no answer at all. The others run, and may only be waiting for such a one.
 	Silent bool `json:"silent,omitempty"`
+	// Runs says that it answered under its own key, and said that it does not serve.
+	Runs bool `json:"runs,omitempty"`
 	// Hangs says that it is silent, and that its machine does not refuse the connection either.
 	Hangs bool `json:"hangs,omitempty"`
 }

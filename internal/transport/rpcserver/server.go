@@ -43,6 +43,8 @@ type ServerConfig struct {
 	// Anonymous is for gateways: the server asks for no client certificate, and speaks HTTP/1.1 beside
 	// HTTP/2. Other servers speak package mux's format beside HTTP/2.
 	Anonymous bool
+	// Streams, if set, is how many requests one HTTP/2 connection may have at once.
+	Streams int
 	// MaxMessageBytes bounds each request message. Zero means rpc.DefaultMaxMessageBytes.
 	MaxMessageBytes int
 	// Claim, if set, says what each request may cost. The key is zero if the caller showed none. It must not block.
@@ -166,7 +168,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 		ConnContext:       withConn,
 		ErrorLog:          slog.NewLogLogger(serverLog{logger.Handler()}, slog.LevelError),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxStreams,
+			MaxConcurrentStreams:          cmp.Or(config.Streams, maxStreams),
 			MaxReadFrameSize:              rpc.FrameBytes,
 			MaxReceiveBufferPerStream:     rpc.StreamWindowBytes,
 			MaxReceiveBufferPerConnection: rpc.ConnectionWindowBytes,

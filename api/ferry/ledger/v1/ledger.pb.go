@@ -236,6 +236,10 @@ const (
 	Trouble_TROUBLE_RETIRED_KEY Trouble = 12
 	// Most blocks wait long for their copies in the archive.
 	Trouble_TROUBLE_SLOW_ARCHIVE Trouble = 13
+	// Transactions wait long for the links to the other validators.
+	Trouble_TROUBLE_SLOW_LINKS Trouble = 61
+	// Block after block waits long for the node's own disk.
+	Trouble_TROUBLE_SLOW_DISK Trouble = 62
 )
 
 // Enum value maps for Trouble.
@@ -255,6 +259,8 @@ var (
 		11: "TROUBLE_WAITING_ARCHIVE",
 		12: "TROUBLE_RETIRED_KEY",
 		13: "TROUBLE_SLOW_ARCHIVE",
+		61: "TROUBLE_SLOW_LINKS",
+		62: "TROUBLE_SLOW_DISK",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_UNSPECIFIED":         0,
@@ -271,6 +277,8 @@ var (
 		"TROUBLE_WAITING_ARCHIVE":     11,
 		"TROUBLE_RETIRED_KEY":         12,
 		"TROUBLE_SLOW_ARCHIVE":        13,
+		"TROUBLE_SLOW_LINKS":          61,
+		"TROUBLE_SLOW_DISK":           62,
 	}
 )
 
@@ -4138,7 +4146,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\x84\x03\n" +
+	"\rSECTION_PROOF\x10\a*\xb3\x03\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -4154,7 +4162,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
-	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\xba\v\n" +
+	"\x14TROUBLE_SLOW_ARCHIVE\x10\r\x12\x16\n" +
+	"\x12TROUBLE_SLOW_LINKS\x10=\x12\x15\n" +
+	"\x11TROUBLE_SLOW_DISK\x10>2\xba\v\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
