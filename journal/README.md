@@ -134,6 +134,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [transport](transport.md): why links to a ledger do not use HTTP/2.
 - [wake-ups](wake-ups.md): what a process pays beside its work.
 - [large-sets](large-sets.md): what grows with the square of the validators.
+- [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
+- [pulling-links](pulling-links.md): how validators share their links under a flood.
+- [gray-shares](gray-shares.md): a connection's streams, a gateway's slow disk, what doctor blames, and a minute with no disk.
 - [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.
 - [callers-accounts](callers-accounts.md): what each caller may hold of a node's memory.
 - [relays-on-demand](relays-on-demand.md): teams, roll calls and summonses in place of the sweep.
