@@ -38,6 +38,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
+- [early-offers](early-offers.md): how a vote makes the block that delivers its call, and why a false offer does no harm.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
@@ -205,3 +206,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [renewals](renewals.md): a whole stall limit for each copy of a worker, and why kept lots were undone.
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.
+- [dialing](dialing.md): one dialer, which no silent name server or address holds up.
