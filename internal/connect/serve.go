@@ -40,11 +40,14 @@ type Server struct {
 
 	// voting has the time at which each *Setback's run began, and failed the *Setback of each pair whose last run did.
 	voting, failed sync.Map
+	// voted has a value once a run has begun, so that an idle server needs no timer.
+	voted chan struct{}
 }
 
 // Run works until ctx ends, Commit fails or the gateway refuses for good. A pair that is held up keeps its hand until
 // its call stalls. So when such pairs have half of the hands, the server joins again with all that it can have.
 func (s *Server) Run(ctx context.Context, c *client.Client) error {
+	s.voted = make(chan struct{}, 1)
 	for hands := Hands; ; hands = Hands + mostHands - hands {
 		working, stop := context.WithCancelCause(ctx)
 		var watching sync.WaitGroup
@@ -72,6 +75,10 @@ func (s *Server) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, err
 		setback = last.(*Setback)
 	}
 	s.voting.Store(setback, time.Now())
+	select {
+	case s.voted <- struct{}{}:
+	default:
+	}
 	votes, err := s.Vote(ctx, run, setback)
 	if s.voting.Delete(setback); setback.Last != "" || setback.hung {
 		s.failed.Store(setback.Pair, setback)
@@ -82,9 +89,9 @@ func (s *Server) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, err
 // awaitChange returns when so many hands are too few or needless, or ctx ends.
 func (s *Server) awaitChange(ctx context.Context, hands int) {
 	for heldAt := time.Now(); Sleep(ctx, heldAfter); {
-		held := 0
+		held, idle := 0, true
 		for setback, began := range s.voting.Range {
-			if setback.(*Setback).Held.Load() && time.Since(began.(time.Time)) > heldAfter {
+			if idle = false; setback.(*Setback).Held.Load() && time.Since(began.(time.Time)) > heldAfter {
 				held++
 			}
 		}
@@ -93,6 +100,12 @@ func (s *Server) awaitChange(ctx context.Context, hands int) {
 		}
 		if hands == Hands && held > Hands/2 || hands == mostHands && time.Since(heldAt) > calmAfter {
 			return
+		}
+		if idle && hands == Hands {
+			select {
+			case <-s.voted:
+			case <-ctx.Done():
+			}
 		}
 	}
 }
