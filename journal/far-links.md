@@ -64,7 +64,21 @@ In the script that is 160 ms.
 
 ## Results
 
-RESULTS
+Two hubs of four validators stand 200 ms apart, with eight relays. The packets themselves are delayed, as in `experiments/members/outpost.py`, on 2 Gbit/s with 0.01% loss, BBR and default buffers.
+One pair sends calls of 40 KB for 10 s, beside 200 usual pairs and four urgent ones. Each build ran three times, by turns, on 32 quiet cores with the data in memory.
+
+| Flood | Build | Of the flood, carried | Urgent calls' median | Their p99 |
+|---|---|---|---|---|
+| 40 MB/s, blocks of 1 s | Before | 62 to 66% | 8.4 to 9.0 s | 9.6 to 9.9 s |
+| | After | All | 1.5 to 1.9 s | 2.07, 2.07 and **3.08 s** |
+| 100 MB/s, blocks of 500 ms | Before | 57 to 58%, over 30 s | 26 to 30 s | 30 to 31 s |
+| | After | **36, 59 and 70%** | 0.9 to 1.8 s | **3.8 and 4.0 s**; in the third run **25 of 448 were refused** |
+
+The rest of a flood was refused, and nothing expired. At 100 MB/s up to 8% of the usual pairs' calls were refused too, where they had waited 14 s. A relay's peak memory rose from about 150 MiB to as much as 330.
+
+With the sides and windows alone, one run at 40 MB/s on four shared cores carried all, with a p99 of 2.5 s. So those give that gain, and sealing gives the [gain on narrow links](pulling-links.md#results).
+
+The miss at 100 MB/s is not traced. The suspect is the limit on sealing: it can begin while the sides' windows are still growing, and it takes its round trip from light blocks, which are quicker than full ones.
 
 ## What is left
 

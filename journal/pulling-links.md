@@ -39,7 +39,14 @@ lag for a slow owner, and brought it the same backlog. Both nodes then sent ever
 
 Each of a hub's four validators has 50 Mbit/s each way. One member sends its worker calls of 20 KB, with timeouts of 10 s, and a quiet member sends it 30 small calls a second. Blocks are of 250 ms. Each figure is one run, on four shared cores.
 
-RESULTS
+| The quiet member's calls | At 4 MB/s | At 10 MB/s | In the next 12 s |
+|---|---|---|---|
+| The sixth release, with blocks of 500 ms | 378 of 599 expired | All expired | All expired, and for a minute more |
+| With turns, pulling and the relays' patience | p99.9 7.9 s | 68 of 600 failed | p99.9 2.5 s |
+| **With the yield too, and [sealing what the link moves](far-links.md#sealing)** | p99.9 3.0 s | p99.9 2.8 s | p99.9 1.5 s |
+
+In the last row none failed, nor did any call of the flood that was saved, and the hub made 4 blocks a second throughout. The hub's own calls had a p99.9 of 3.4 s at worst, and a shorter run gave the quiet member 3.5 s.
+So the target of 3 s is missed narrowly. The last two changes were not measured apart.
 
 ## What is left
 
