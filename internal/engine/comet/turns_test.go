@@ -64,7 +64,7 @@ func (f fan) drain(peers ...int) (bodies [][]byte) {
 func (f fan) expect(what string, got [][]byte, want ...[]byte) {
 	f.t.Helper()
 	if !slices.EqualFunc(got, want, bytes.Equal) {
-		f.t.Errorf("%s: the link sent %d bodies, and not the %d that it should in their order", what, len(got), len(want))
+		f.t.Errorf("%s: the link sent %d bodies, and not the right %d in order", what, len(got), len(want))
 	}
 }
 

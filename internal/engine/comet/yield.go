@@ -11,7 +11,7 @@ import (
 // gets it into blocks. See journal/pulling-links.md.
 const (
 	yieldFor = 2 * time.Second
-	// Blocks must have taken sparedBytes of a queue for it to yield again, so no faulty node can hold it up by its word.
+	// Blocks must have taken sparedBytes of a queue for it to yield again, so no faulty node holds it up by its word.
 	sparedBytes = 512 << 10
 )
 

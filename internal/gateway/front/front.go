@@ -43,8 +43,8 @@ type Server struct {
 	metrics  prometheus.Registerer
 }
 
-// MaxStreams is what one HTTP/2 connection may have open. It is all that the gateway's shares allow, so those decide who
-// is refused. With fewer, one peer's waits could take them all, and other requests would queue unseen in the client.
+// MaxStreams is what one HTTP/2 connection may have open. It is all that the gateway's shares allow, so those decide
+// who is refused. With fewer, one peer's waits could take them all, and other requests would queue in the client.
 const MaxStreams = 1 << 17
 
 // New checks the options, and reads any certificate.

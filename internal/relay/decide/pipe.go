@@ -64,7 +64,8 @@ func (p *pipe) hold(parcel Parcel) {
 	}
 	p.held = slices.Insert(p.held, at, parcel)
 	p.heldBytes += len(parcel.Bytes)
-	for len(p.held) > 1 && (p.heldBytes > p.answered.Window(leastHeldBytes, maxFlightBytes) || len(p.held) > maxHeldParcels) {
+	room := p.answered.Window(leastHeldBytes, maxFlightBytes)
+	for len(p.held) > 1 && (p.heldBytes > room || len(p.held) > maxHeldParcels) {
 		p.drop(len(p.held) - 1)
 		p.overflowed = true
 	}

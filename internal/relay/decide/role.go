@@ -56,8 +56,8 @@ func (r *role) won(bytes int) {
 
 func (r *role) blocked() { r.filled, r.sinceFull = true, 0 }
 
-// window lowers the bound on unanswered bytes. Any relay but the owner earns it, since it may be adding its duplicates to a
-// slow link that it took for a dead carrier. And what is on its way when a mempool fills is refused.
+// window lowers the bound on unanswered bytes. Any relay but the owner earns it, since it may be adding its duplicates
+// to a slow link that it took for a dead carrier. And what is on its way when a mempool fills is refused.
 func (r *role) window(window int) int {
 	if r.filled {
 		window = min(window, firstFlightBytes+r.sinceFull/fullParts)

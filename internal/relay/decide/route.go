@@ -183,7 +183,8 @@ func (r *Route) forward(now time.Duration, fx *Effects) {
 	if !r.cursorKnown() || now < r.retryAt || r.cursor.Blocked {
 		return
 	}
-	for r.pipe.hasRoom(r.roundTrips, r.role.window(max(r.Window(), leastFlightBytes))) && r.pipe.sent(pending) < r.head.Segment {
+	window := r.role.window(max(r.Window(), leastFlightBytes))
+	for r.pipe.hasRoom(r.roundTrips, window) && r.pipe.sent(pending) < r.head.Segment {
 		at := r.pipe.find(r.pipe.sent(pending))
 		if at < 0 {
 			r.fetchFrom(now, r.pipe.sent(pending), fx)

@@ -37,8 +37,8 @@ type slowness struct {
 	losing bool
 	// triedAt is when the relay last began to step in.
 	triedAt time.Duration
-	// The cursor last rose at movedAt, which is zero unless that left it behind. stride is how long it has lately rested
-	// between such moves, of which strides have been seen.
+	// The cursor last rose at movedAt, which is zero unless that left it behind. stride is how long it has lately
+	// rested between such moves, of which strides have been seen.
 	movedAt, stride time.Duration
 	strides         int
 }

@@ -100,7 +100,10 @@ func (l *farLink) echoes(count int) (rate float64, err error) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	message := func(i int) []byte { return noise[i:][:100+i%2*(1<<20)+i*7] }
 	sending.Go(func() {
-		for i := 0; i < count && stream.Send(&blob{Value: message(i)}) == nil; i++ {
+		for i := range count {
+			if stream.Send(&blob{Value: message(i)}) != nil {
+				return
+			}
 		}
 	})
 	var warm time.Time
