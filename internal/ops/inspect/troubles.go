@@ -29,8 +29,7 @@ var remedies = map[Kind]string{
 		"remove `archive_versioned`",
 	SlowArchive: "see whether the store or the way to it is overloaded, or move `archive` to a bucket nearer to the " +
 		"nodes; this clears after nine quick blocks",
-	SlowLinks: "give the validators of LEDGER faster links to each other, or more CPU if they are short of it; `ferry " +
-		"status LEDGER` shows which peer sends the most",
+	SlowLinks: "give the validators of LEDGER faster links to each other, or more CPU if they are short of it",
 	SlowDisk:       "see what else uses that disk, or move the node's data to a faster one",
 	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",
 }
@@ -42,7 +41,7 @@ func (v *visit) spareWorkers() {
 			return f.blamesWorker && cause.From == f.To && (cause.Kind == SlowLinks || cause.Kind == SlowDisk)
 		})
 		if at >= 0 {
-			v.Findings[i].Next = fmt.Sprintf("see first to the %s of %s, since a sound worker's votes wait for that too",
+			v.Findings[i].Next = fmt.Sprintf("see first to the %s of %s, which a worker's votes wait for too",
 				v.Findings[at].Kind, v.Findings[at].Subject)
 		}
 	}

@@ -36,8 +36,8 @@ const (
 	farTrip, farthest = 20 * time.Millisecond, time.Second
 	// The sides are dialled once bulkBytes have moved in one trip, so that they are there before they are needed.
 	bulkBytes = 256 << 10
-	// They are used from when fastBytes arrive in one trip, until it is half that. On a narrow link, which a queue makes
-	// look long, they would only take the share of other connections.
+	// They are used from when fastBytes arrive in one trip, until it is half that. On a narrow link, which a queue
+	// makes look long, they would only take the share of other connections.
 	fastBytes = 1 << 20
 	// SideProcedure is what Server.Admit is asked about a side. It is refunded when the side ends.
 	SideProcedure = "side"

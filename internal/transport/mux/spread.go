@@ -11,7 +11,7 @@ import (
 // A large write goes to the sides in pieces, by turns, after a frame on the main connection that gives its length. The
 // reader takes the pieces in the same turns. So the frames keep their order, and what comes early waits in the kernel.
 
-// pieceBytes is two TLS records. It is less than a new connection's window, so that all the sides' windows grow at once.
+// pieceBytes is two TLS records. It is less than a new connection's window, so all the sides' windows grow at once.
 const pieceBytes = 32 << 10
 
 // A spreading is one direction's turns. It belongs to that direction's goroutine.
