@@ -29,7 +29,7 @@ var remedies = map[Kind]string{
 		"remove `archive_versioned`",
 	SlowArchive: "see whether the store or the way to it is overloaded, or move `archive` to a bucket nearer to the " +
 		"nodes; this clears after nine quick blocks",
-	SlowLinks: "give the validators of LEDGER faster links to each other, or more CPU if they are short of it",
+	SlowLinks:      "give the validators of LEDGER faster links to each other, or more CPU if they are short of it",
 	SlowDisk:       "see what else uses that disk, or move the node's data to a faster one",
 	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",
 }
