@@ -45,6 +45,8 @@ The builds ran in turns, three times each. No trial broke a promise. The first b
 | Ahead | 26,000 | 25,785, 25,287 and 25,187 | 3.2 to 3.3 | 2,775, 0 and 6,117 |
 | The same, just after a rise from 500 to 15,000 in 4 s | 15,000 | 15,451, 13,192 and 14,168 | | 0, 0 and 3,192 |
 
+These trials came before the change to overruns. A smaller trial logged such an overrun during its rise, so that may explain the refusals, but they were not traced.
+
 Decoding is 71 to 76% of that validator, or about 95 µs a call against 70 on one core. That rise is probably runs that were done twice, and cores that share their hardware.
 At that cost four cores give 31,000 calls/s. Guessing turns is under 2%.
 

@@ -181,6 +181,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 	stopSending := func() {}
 	defer func() { stopSending() }()
 	var calm bool
+	var sweptAt time.Time
 	for ok := true; ok; ok = t.awaitBeat(ctx, calm) {
 		var now share
 		var waiting, problems []string
@@ -206,7 +207,11 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			raise(t.replayBegun)
 		}
 		t.reporter.Set(problems...)
-		t.notices.Wake(t.Service)
+		// Whoever writes an outcome announces it, so this finds only what another copy has left.
+		if !t.dozing.Load() || time.Since(sweptAt) > longestDoze {
+			t.notices.Wake(t.Service)
+			sweptAt = time.Now()
+		}
 		t.wake(waiting...)
 	}
 	return nil
