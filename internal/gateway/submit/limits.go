@@ -67,8 +67,18 @@ const (
 	burstWait     = 3500 * time.Millisecond
 	// One that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
 	standingParts = 16
-	// Each period moves a limit by this part of what the queue is too long or too short.
-	correctionParts = 4
+	// calleeMemory is how long an idle callee keeps its flow.
+	calleeMemory = time.Minute
+	// Each period moves a flow's trip by one of these parts.
+	quickParts, slowParts = 3, 16
+	// A flow knows the size of about so many calls.
+	sizedCalls = 64
+	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
+	markGap, markParts = 50 * time.Millisecond, 32
+	// A flow is flooded if it refuses more than this part of what it passes.
+	floodParts = 2
+	// A call that may wait for so long is saved through an outage, whatever the grant.
+	longPatience = 30 * time.Second
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
 	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
@@ -77,7 +87,7 @@ const (
 	fewCalls = 64
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
 	rareCalls = 2
-	// A flow that has had no reading for so many stays has no limit.
+	// A flow that has passed no call for so many stays has no limit.
 	silentStays = 4
 )
 
@@ -111,6 +121,9 @@ const (
 	growthParts = 8
 	// onsetBlocks is about a round trip: the time until a flood's receipts show how much of a block is left for it.
 	onsetBlocks = 4
+	// A ledger is given firstReach operations at once, or reachGrowth times what a block has run within reachMemory.
+	firstReach, reachGrowth = 1024, 3
+	reachMemory             = time.Minute
 	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
 	pollsPerBlock = 10
 )

@@ -1,0 +1,307 @@
+package submit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A flow is the calls in one stretch of their way: until their block, until a peer's receipt, or until the receipt of
+// one service of a peer. Its credit is always a rate times a wait, and a call is taken while fewer are open.
+//
+// The rate is what the peer grants, until the flow has fallen behind. It is then what the flow has been passing,
+// whatever limits that. The wait is a part of the call's own timeout, or a short one while the queue's holder says that
+// the queue is long. See journal/credit.md.
+type flow struct {
+	// open counts the calls in it, and line knows how long they have been.
+	open int
+	line ages
+	// grant is the peer's last, or zero. callBytes is the size of the flow's recent calls.
+	grant     grant
+	callBytes float64
+	// heard is when the last reading came, and moved when the last period ended. That counted for a span, its
+	// slowest call took so long, and it left a queue if queued is set.
+	// period sums the readings since.
+	heard, moved time.Time
+	span, took   time.Duration
+	queued       bool
+	period       reading
+	// pace is what it has lately passed, and usual the same while it kept up, which it last did at keptUp.
+	pace, usual throughput
+	keptUp      time.Time
+	// trip is how long a call takes that meets no queue. stay adds the queue that keeps the stretch at work: as
+	// steered, or more while blocks are far apart.
+	trip, stay, steered time.Duration
+	trend               trend
+	probe               probe
+	// earlier is the calls that were open at the last period's end, and passes those that the last periods passed.
+	earlier int
+	passes  [3]int
+	// lost is when the stretch last lost calls that then had to be sent again.
+	lost time.Time
+	// behind says that its calls have been late and have not caught up, so its pace is all that it can do.
+	behind bool
+	// jammed says that a long queue has been stated, so the most calls may be open. The flow was last far over that
+	// limit when swollen.
+	jammed  bool
+	most    int
+	swollen time.Time
+	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was
+	// last refused for its timeout.
+	refused, refusedPrompt, hurried time.Time
+	// turnedAway counts the calls that were refused so, and fades like the pace.
+	turnedAway float64
+	callers
+}
+
+// A grant is the calls and bytes a second that a peer has room for.
+type grant struct {
+	calls, bytes float64
+	at           time.Time
+}
+
+// follow takes a lower grant at once. A higher one may come from a single block that happened to have room, so the
+// grant at most doubles in a second.
+func (g *grant) follow(stated route.Grant, now time.Time) {
+	next := grant{float64(stated.Calls), float64(stated.Bytes), now}
+	if g.calls > 0 {
+		growth := math.Exp2(now.Sub(g.at).Seconds())
+		next.calls, next.bytes = min(next.calls, g.calls*growth), min(next.bytes, max(g.bytes, 1)*growth)
+	}
+	*g = next
+}
+
+// A reading has the calls that wait for their turn, and those that have passed since the last reading.
+type reading struct {
+	waiting, passed int
+	// slow says that the block took so long over them that it could not have passed more.
+	slow bool
+}
+
+// A throughput is the calls that have passed in so many seconds. Both fade.
+type throughput struct{ passed, seconds float64 }
+
+func (r *throughput) add(passed int, span time.Duration, kept float64) {
+	r.passed, r.seconds = kept*r.passed+float64(passed), kept*r.seconds+span.Seconds()
+}
+
+func (r *throughput) rate() float64 { return r.passed / max(r.seconds, 0.001) }
+
+// passing is how many calls pass in a time.
+func (r *throughput) passing(span time.Duration) int { return callsIn(span, r.rate()) }
+
+func fading(span, memory time.Duration) float64 { return math.Exp(-span.Seconds() / memory.Seconds()) }
+
+func callsIn(span time.Duration, rate float64) int {
+	return int(min(rate*span.Seconds()+0.5, math.MaxInt32))
+}
+
+// enter counts a call in.
+func (f *flow) enter(size int, now time.Time) {
+	f.open++
+	f.line.enter(1, now)
+	f.callBytes += (float64(size) - f.callBytes) / float64(min(f.line.entered, sizedCalls))
+}
+
+// read takes a reading, once open is up to date. Blocks may come at any rate, so readings are judged by the period,
+// which lasts until calls have passed.
+func (f *flow) read(now time.Time, r reading, limits Limits) {
+	f.behind, f.jammed = f.behind && !f.isSilent(f.heard, now), f.jammed && !f.isSilent(f.moved, now)
+	f.heard = now
+	f.period = reading{max(r.waiting, min(f.period.waiting, f.open)), f.period.passed + r.passed, r.slow}
+	if f.period.waiting == 0 && now.Sub(f.refused) >= f.stay {
+		f.jammed = false
+	}
+	f.line.leave(f.open, now)
+	if f.period.passed > 0 && now.Sub(f.moved) >= leastPeriod {
+		f.judge(now, limits)
+		f.period, f.moved, f.line.longest = reading{}, now, 0
+	}
+}
+
+// judge ends a period.
+func (f *flow) judge(now time.Time, limits Limits) {
+	r, long, gap := f.period, limits.longWait(), now.Sub(f.moved)
+	// One long period is likelier to be a pause, or the way of a flow's first calls, than a sign of its pace.
+	span := min(gap, max(2*f.span, limits.lateAfter()), 2*longestSpacing)
+	if r.slow || f.isHurried(now) {
+		span = min(gap, max(f.line.longest, leastPeriod))
+	}
+	f.span, f.took = span, f.line.longest
+	// With a shorter memory than its calls stay, a limit would echo each lump in their passing.
+	kept := fading(span, f.stay)
+	f.pace.add(r.passed, span, kept)
+	f.fade(kept)
+	f.turnedAway *= kept
+	// The pace rises only slowly to what a flow can do, which must not make its first queue look long.
+	best := max(f.pace.rate(), float64(r.passed)/span.Seconds())
+	f.learnTrip(now, r.waiting <= callsIn(shortWait+limits.Interval, best))
+
+	queued, late := r.waiting > callsIn(limits.tolerated(), best), f.isLate(now, limits)
+	if !queued && !late {
+		if f.keptUp = now; r.waiting <= callsIn(shortWait, best) || f.pace.rate() > f.usual.rate() {
+			f.usual = f.pace
+		}
+	}
+	// What a pause leaves is no more than the usual pace brought meanwhile.
+	surge := f.open > f.usual.passing(now.Sub(f.keptUp)+long)
+	resumed := gap >= limits.lateAfter() && (!surge || !f.queued)
+	stays := f.trend.stays(f.open, r.passed, queued || late, resumed)
+	// A stretch that has only just slowed down may be faltering, and then the pace that it had before is the one that
+	// will pass the queue. One that loses calls is faltering, whatever its pace was.
+	mayFalter := now.Sub(f.keptUp) < long+span &&
+		(r.waiting <= max(fewCalls, f.usual.passing(long)) || now.Sub(f.lost) < long)
+	f.steer(now, span, limits)
+	// The next block of a ledger that is short of CPU is far off, so one is enough.
+	overloaded := f.queued && stays && !mayFalter || r.slow && surge
+	if overloaded && !f.jammed && r.waiting > max(leastLimit, callsIn(long, best)) {
+		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
+	}
+	f.behind = late && (stays || f.behind) || f.behind && f.isHurried(now)
+	f.queued = late || r.waiting > callsIn(shortWait, best)
+}
+
+// learnTrip follows the period's slowest call down at once, and up only while no queue can be the cause.
+func (f *flow) learnTrip(now time.Time, short bool) {
+	before := f.earlier
+	f.earlier = f.open
+	switch took := f.took; {
+	case f.trip == 0, f.probe.findsDistance(f.open, took, short && f.behind && f.isHurried(now), now):
+		f.trip = took
+	case took < f.trip, f.behind && f.open <= 2*leastLimit:
+		f.trip += (took - f.trip) / quickParts
+	case short && !f.behind && !f.jammed && f.open <= before+before/slowParts:
+		f.trip += (min(took, 2*f.trip+leastBlock) - f.trip) / slowParts
+	}
+}
+
+// steer sets the stay, so that a jam keeps the tolerated queue.
+func (f *flow) steer(now time.Time, span time.Duration, limits Limits) {
+	// A stretch whose blocks are far apart needs the next one's calls waiting while it runs one.
+	spacing := max(limits.Interval, min(span, longestSpacing))
+	tolerated := max(limits.tolerated(), spacing*3/4)
+	least := spacing + limits.Finality + tolerated
+	switch short := tolerated.Seconds() - float64(f.period.waiting)/f.pace.rate(); {
+	case !f.jammed:
+		f.steered = f.trip + tolerated
+	// The queue of the calls that came before the jam says nothing of its limit.
+	case short < 0 && now.Sub(f.swollen) > f.stay, short > 0 && now.Sub(f.refused) < f.stay:
+		// The effect of a step shows only after a stay. An idle stretch costs more than a long queue.
+		short = max(short, 2*short)
+		step := short * min(1, span.Seconds()/f.stay.Seconds()) / 2
+		f.steered = max(f.steered, least) + time.Duration(step*float64(time.Second))
+	}
+	f.stay = max(f.steered, least)
+	// A block that has passed little for want of calls lowers the pace, and must not leave the next with fewer still.
+	f.passes = [...]int{f.period.passed, f.passes[0], f.passes[1]}
+	limit := max(leastLimit, f.pace.passing(f.stay), mempoolBlocks*slices.Max(f.passes[:]))
+	f.most, f.ceiling = limit, min(max(f.ceiling, 2*limit), max(f.open, limit)+limit)
+	if f.open > limit*5/4 {
+		f.swollen = now
+	}
+}
+
+func (f *flow) isLate(now time.Time, limits Limits) bool {
+	return f.line.age(now) > max(f.trip, limits.saving())+limits.lateAfter()
+}
+
+// isSilent says that the flow has for long been cut off or stalled, which is no overload.
+func (f *flow) isSilent(since, now time.Time) bool { return now.Sub(since) > silentStays*f.stay }
+
+func (f *flow) isHurried(now time.Time) bool { return now.Sub(f.hurried) < 2*f.stay }
+
+// limit returns the most calls that a jam lets be open, or zero if there is none.
+func (f *flow) limit(now time.Time) int {
+	if !f.jammed || f.isSilent(f.moved, now) {
+		return 0
+	}
+	return f.most
+}
+
+// inTime returns the most calls that may be open if one more is to end well within a timeout, or zero for any number.
+func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
+	trip := max(f.trip, limits.saving())
+	patience := max(timeout-trip, 0) / 2
+	patient := patience >= longPatience
+	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
+	flooded := f.isHurried(now) && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts
+	// Otherwise the pace may only lag behind a rising rate, until some calls have used much of their time.
+	pressed := flooded || f.line.age(now) > trip+min(patience/2, limits.longWait())
+	if flooded {
+		patience = max(patience/3, timeout/3-trip)
+	}
+	switch {
+	case f.behind && !f.isSilent(f.heard, now) && pressed:
+		// If no call waits, it is the limit that sets the pace, so that must open by itself.
+		if f.took < trip+shortWait/2 {
+			patience = max(patience, trip/2)
+		}
+		// Chance alone moves a few calls by much.
+		few := min(fewCalls, f.pace.passing(timeout*3/4))
+		return max(leastLimit, few, f.pace.passing(trip+max(patience, shortWait)))
+	case f.grant.calls == 0, patient && f.isLate(now, limits):
+		return 0
+	}
+	granted := min(f.grant.calls, f.grant.bytes/max(f.callBytes, 1))
+	return max(fewCalls, callsIn(trip+patience, max(granted, f.pace.rate())))
+}
+
+// A request is what a flow asks about a call. One that lags has only half of a jam's limit while others are refused.
+type request struct {
+	service *Usage
+	timeout time.Duration
+	lags    bool
+	// starved says that the gateway's own ledger is short of CPU.
+	starved bool
+}
+
+// refuses counts a call, and returns the limit that it is beyond, or zero.
+func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
+	jam, inTime := f.limit(now), 0
+	if call.lags && now.Sub(f.refusedPrompt) < f.stay {
+		jam -= jam / 2
+	}
+	if call.timeout > 0 {
+		inTime = f.inTime(call.timeout, now, limits)
+	}
+	limit = lower(jam, inTime)
+	if call.starved {
+		limit = lower(limit, f.sparing(limits))
+	}
+	if !f.queued && jam == 0 && (limit == 0 || f.open < limit/2) {
+		return 0
+	}
+	if spared := f.offer(call.service, f.open, f.pace.passing(f.stay)); spared || limit == 0 || f.open < limit {
+		return 0
+	}
+	switch limit {
+	case jam:
+		if f.refused = now; !call.lags {
+			f.refusedPrompt = now
+		}
+	case inTime:
+		f.hurried, f.turnedAway = now, f.turnedAway+1
+	}
+	return limit
+}
+
+// sparing is the most calls that a starved ledger has open. It saves a call far sooner than it can end one, and would
+// otherwise spend on new calls the CPU that their receipts need.
+func (f *flow) sparing(limits Limits) int {
+	if f.heard.IsZero() {
+		return math.MaxInt32
+	}
+	return max(2*fewCalls, f.pace.passing(f.trip+limits.longWait()))
+}
+
+// lower takes two limits, of which zero is none.
+func lower(x, y int) int { return cmp.Or(min(x, y), max(x, y)) }
+
+// retryAfter is the time in which the flow will pass what it has beyond a limit.
+func (f *flow) retryAfter(limit int, limits Limits) time.Duration {
+	excess := time.Duration(float64(f.open-limit) / max(f.pace.rate(), 1) * float64(time.Second))
+	return max(limits.Interval, min(max(excess, leastBlock), limits.longWait()))
+}
