@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -34,9 +35,8 @@ func hasBucket(l scenario.Ledger, hosts Hosts) bool {
 	return l.ArchiveMS != nil || l.Archive && l.Engine == netfile.Comet && len(hosts.Names) == 0
 }
 
-// planBuckets keeps a port free on each host, and returns what gives the ledgers their buckets. A ledger's is on the
-// host of its first node, and so at its site.
-func planBuckets(plan *scenario.Plan, hosts Hosts, wanted *netfile.Plan) (place func(*netfile.Network)) {
+// planBuckets keeps a port free on each host, and returns what gives the ledgers their buckets.
+func planBuckets(plan *scenario.Plan, hosts Hosts, placed placement, wanted *netfile.Plan) func(*netfile.Network) {
 	if !slices.ContainsFunc(plan.Ledgers, func(l scenario.Ledger) bool { return hasBucket(l, hosts) }) {
 		return func(*netfile.Network) {}
 	}
@@ -54,6 +54,7 @@ func planBuckets(plan *scenario.Plan, hosts Hosts, wanted *netfile.Plan) (place 
 		for number, planned := range plan.Ledgers {
 			if l := &network.Ledgers[number]; hasBucket(planned, hosts) {
 				host, _, _ := net.SplitHostPort(l.Nodes[0].Address)
+				host = cmp.Or(placed.buckets[number], host)
 				l.Archive, l.ArchiveVersioned = buckettest.URLAt(net.JoinHostPort(host, port)), true
 				if l.OffSite = planned.ArchiveMS != nil; l.OffSite {
 					l.Archive += "/" + planned.Group.Name

@@ -51,11 +51,11 @@ func Generate(
 		RouteCalls: uint64(plan.Terms.RouteCalls), RouteBytes: uint64(plan.Terms.RouteMiB) << 20,
 		IntakeMessages: uint64(plan.Terms.IntakePerS),
 	}
-	turns, err := hosts.deal(plan)
+	placed, err := hosts.place(plan)
 	if err != nil {
 		return nil, err
 	}
-	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: turns, BasePort: hosts.BasePort}
+	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: placed.turns, BasePort: hosts.BasePort}
 	for number, l := range plan.Ledgers {
 		var phase *int
 		if l.Engine == netfile.Comet && !l.OwnPace {
@@ -79,7 +79,7 @@ func Generate(
 			},
 		})
 	}
-	placeBuckets := planBuckets(plan, hosts, &wanted)
+	placeBuckets := planBuckets(plan, hosts, placed, &wanted)
 	adapter.Plan(&wanted, engines)
 	for _, l := range wanted.Ledgers {
 		if l.Traits().Attached && l.Attach == nil {
