@@ -121,6 +121,11 @@ func (in *Injector) comeBack(ctx context.Context, e *episode, p netfile.Process)
 	if gone || in.bed.Running(p.Name) || len(in.inForce(p, scenario.Restart)) > 0 {
 		return nil
 	}
+	if e.Boot {
+		if err := in.bed.ClearMemory(p.Name); err != nil {
+			return err
+		}
+	}
 	if !hasDisk(p) || e.Disk == scenario.DiskKept {
 		return in.bed.Start(ctx, p.Name, false)
 	}

@@ -48,6 +48,7 @@ type Fault struct {
 
 	DownS   float64 `toml:"down_s"`
 	Disk    string  `toml:"disk"`
+	Boot    bool    `toml:"boot"`
 	AgeS    float64 `toml:"age_s"`
 	Count   int     `toml:"count"`
 	DelayMS float64 `toml:"delay_ms"`

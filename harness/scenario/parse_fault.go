@@ -21,7 +21,7 @@ var commonFields = []string{"name", "kind", "at_s", "repeat", "wave", "every_s"}
 var rules = map[Kind]rule{
 	Kill:             {required: []string{"target"}},
 	Pause:            {required: []string{"target"}, optional: []string{"for_s"}},
-	Restart:          {required: []string{"target"}, optional: []string{"down_s", "disk", "age_s"}},
+	Restart:          {required: []string{"target"}, optional: []string{"down_s", "disk", "age_s", "boot"}},
 	AddRelays:        {required: []string{"count"}, optional: []string{"target"}},
 	Slow:             {required: []string{"target", "delay_ms"}, optional: []string{"for_s"}},
 	Partition:        {required: []string{"a", "b"}, optional: []string{"for_s", "one_way"}},

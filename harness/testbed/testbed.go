@@ -173,6 +173,14 @@ func (t *Testbed) UseMemory(dir string) {
 	}
 }
 
+// ClearMemory has a process that is not running find its machine as after a boot.
+func (t *Testbed) ClearMemory(name string) error {
+	dir, err := os.MkdirTemp(t.memory, "boot-")
+	m := t.members[name]
+	m.spec.Env = append(m.spec.Env, "FERRY_MEMORY="+dir)
+	return err
+}
+
 // founders returns this machine's processes, less the relays that join later.
 func (t *Testbed) founders() []*member {
 	var founders []*member
