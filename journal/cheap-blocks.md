@@ -61,6 +61,12 @@ A node met a proposal's signature twice, and each attestation's again when it re
 [Tables for busy keys](../experiments/cheap-blocks) lost. With multiples of a key at hand, a check is two multiplications with no doublings: 29 µs for 43 with warm caches, and 58 for 81 with cold ones.
 Alone they saved 3.0, 4.1 and 4.9% of the light network's validators. But no library offers that check, and an equation of Ferry's own is too much risk for so little.
 
+## The bench's own cost
+
+The bench's bucket and its load generator are in no figure of CPU a call, but they share the cores. The bucket grew each upload's buffer step by step, and collected after every few uploads.
+With one buffer and more room for garbage it cost 602 µs a call against 862, in one pair of runs of the busy network at half its rate. It then holds 135 MiB. That is no gain of Ferry's.
+The load generator's profile is wake-ups and sockets, and it is unchanged.
+
 ## What was not built
 
 | Design | Gain | Why not |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -45,6 +46,10 @@ func (b *bucket) uploads() Uploads {
 	return b.counted
 }
 
+// bucketGCPercent leaves about 64 MiB for garbage. The server keeps next to nothing, and would otherwise spend a third
+// of its CPU on collecting after every few uploads, on cores that it shares with what is measured.
+const bucketGCPercent = 1600
+
 // BucketCommand is what the testbed runs for each bucket.
 func BucketCommand() *cobra.Command {
 	var delays map[string]string
@@ -54,6 +59,7 @@ func BucketCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
+			debug.SetGCPercent(bucketGCPercent)
 			front := &provider{delaysMS: map[string][2]float64{}}
 			for prefix, text := range delays {
 				var ms [2]float64
