@@ -44,6 +44,17 @@ An offer that differs from such a row is refused, and its verdict releases the r
 The webhook connector does not ask. Its services were told to answer a repeated offer with their first vote, and to free a reservation only at a verdict. They would give a false call's vote to the true one.
 It would take a new kind of request, which each service must say that it handles.
 
+## What it gains alone
+
+`ferry bench scenarios/worker-wait.toml`, with the seeds 67, 68 and 69, on four cores of a busy machine. The builds ran in turn, and these are the calm window's figures.
+
+| Build | Median, ms | p99.9, ms | CPU a call, µs | Of that, gateways |
+|---|---|---|---|---|
+| Before, 6eb2b80e | 652, 661, 672 | 1,021, 1,043, 1,046 | 2,829, 2,895, 3,034 | 706, 697, 743 |
+| Early offers, 3033e65a | 424, 464, 417 | 777, **1,040**, 773 | 3,020, 3,150, 3,186 | 849, 887, 902 |
+
+That is one block of 250 ms, which is all that there was to gain. It costs 5 to 9% of CPU, mostly in gateways, which now read and answer for each delivery where they did for each block. Other trials shared the cores during the first two seeds.
+
 ## What was found on the way
 
 A lone stream learns that it holds the baton only from its next read, and makes none while no call waits. So at first the second call of an idle worker was never offered early. A stream now reads once its worker has voted.
@@ -52,6 +63,6 @@ The audit then found votes that counted on more calls than had run, in one run o
 So the calls were offered twice in one round, and reserved twice. A read now keeps the purpose with which it began.
 
 Two things made a pair give up more calls after an expiry than W4 allows. The margin for passes counted a delivery's wait for its block as the worker's time, and an early ballot on a call that arrived expired counted as a late vote.
-Both were found by reading, after one overloaded trial of `instant-small` had 84 violations whose kind was not recorded. That trial has not been reproduced.
+Overloaded trials of `instant-small` showed that as calls that stalled too soon. `scenarios/worker-expiries.toml` had 102 such violations in one trial, and with both mended it had none on five seeds. They were not measured apart.
 
 The audit's judge found 287 verdicts that rested on no vote, because its Go workers saw the flipped round and it took that for a later one. A program that follows the protocol's words on rounds could do the same, so `Work` shows `Vote` the true round.

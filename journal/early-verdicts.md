@@ -19,3 +19,18 @@ A node shows a receipt only if the delivery's ack is of this ledger's own histor
 It also reads the call's record, which gives the key and leaves out deals, whose legs decide nothing alone. A gateway listens for a service only while someone has asked within a minute, so others pay nothing.
 
 The ending of a deferred call has no early verdict. Such calls wait for seconds or days, and a block is nothing to them.
+
+## What it gains alone
+
+Two ledgers of four validators with blocks of 250 ms, on four cores of a busy machine. Each of 1,500 calls to a contract is timed to its verdict and to its outcome, in three runs.
+
+```sh
+go test -tags long ./client -run '^$' -bench EarlyVerdict -benchtime 1500x -count 3
+```
+
+| | Median, ms | p99, ms |
+|---|---|---|
+| Outcome | 422, 429, 405 | 565, 682, 535 |
+| Early verdict | 304, 269, 281 | 528, 572, 406 |
+
+The gain is the receipt's wait for its block, so it is half an interval on average and depends on the two ledgers' phases. Its cost in CPU was not measured.

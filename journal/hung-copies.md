@@ -16,6 +16,18 @@ Early offers had the same fault on slow blocks, since the silence can begin befo
 
 A copy whose database hangs still sends heartbeats, and keeps its pairs for a second. Nothing tells that from a slow call.
 
+## What it gains alone
+
+These are p99.9 in ms, in the trials of [early offers](early-offers.md#what-it-gains-alone). A copy is paused for 2 s, six times in the window `hung`.
+
+| Build | Calm | Hung |
+|---|---|---|
+| Early offers, 3033e65a | 777, 1,040, 773 | 1,640, 1,659, 1,718 |
+| And quick heartbeats, c0a78436 | 784, 1,031, 772 | 980, 1,013, 1,032 |
+
+The slowest call of that window was 288, 520 and **1,014** ms over its floor, where it had been 1,023 to 1,267. A calm call is about 235 ms under that floor, so a hang usually adds two or three blocks to its slowest call.
+The worst run was not traced. A copy that is paused again soon after it has rejoined is allowed 0.8 s, which would explain it.
+
 ## Two stalls that are ended
 
 Both came of the ledger guessing why a call had changed hands, and both are mended under rules 7.
