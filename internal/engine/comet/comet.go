@@ -117,6 +117,8 @@ type Config struct {
 	Listener, ConsensusListener net.Listener
 	Logger                      *slog.Logger
 	Metrics                     prometheus.Registerer
+	// CoreWait, if set, says how long the process's threads have lately waited for a core. A fast ledger eases by it.
+	CoreWait func() time.Duration
 	// AllowFaults lets the admin make this node lose transactions, answer late and misstate the time. It is for tests.
 	AllowFaults bool
 	// Listening, if set, is called once the node has opened its data. The node may not answer until much later.

@@ -101,7 +101,7 @@ func (n *node) advance() error {
 	if err := n.followStart(); err != nil {
 		return err
 	}
-	n.plan.show(n.chain.pacer, n.core.PacedUntil())
+	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {
 		if err := n.perform(effect); err != nil {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -26,6 +27,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	}
 	cfg := storedConfig(p)
 	cfg.EmptyBlocks = l.MakesEmptyBlocks()
+	cfg.CoreWait = new(threads.CoreWait).Mean
 	if l.PhaseMS != nil {
 		cfg.Phase = new(time.Duration(*l.PhaseMS) * time.Millisecond)
 	}

@@ -17,13 +17,17 @@ type Ballot struct {
 	BeginsEpoch bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
+	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.
+	CoreWait time.Duration
 }
 
 // ballot is all that a node knows about that height.
 type ballot struct {
 	Ballot
 	// The ballot is opened once the last block is attested, and is busy from the first sign that a block is needed.
-	begun, slot, opened, busy time.Time
+	begun, opened, busy time.Time
+	// The budget allows a block from granted on. slot is when this node would cut it, which is later if it eases.
+	granted, slot time.Time
 	// lastCut is LastStamp on the clock of Facts.Now.
 	lastCut time.Time
 	// lastTook is how long after it was expected that block was decided.
@@ -73,16 +77,18 @@ type offer struct {
 // Begin starts a ballot, at a moment at which the ledger's clock reads ledgerNow.
 func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	b := &ballot{
-		Ballot: next, begun: now, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
-		gathered: map[Hash]error{}, skipped: map[Address]bool{},
+		Ballot: next, begun: now, granted: now, slot: now, votes: NewTally(len(next.Turns)),
+		offers: map[int32]*offer{}, gathered: map[Hash]error{}, skipped: map[Address]bool{},
 	}
 	if last := n.ballot; last != nil {
 		b.lastTook = last.overdue(now)
 	}
 	if !next.LastStamp.IsZero() {
 		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)
-		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
-		b.lastCut = now.Add(min(0, next.LastStamp.Sub(ledgerNow)))
+		sinceCut := max(0, ledgerNow.Sub(next.LastStamp))
+		n.planCut(ledgerNow.Add(-sinceCut), next.CoreWait)
+		b.granted, b.slot = now.Add(n.nextSlot.Sub(ledgerNow)), now.Add(n.plan.Cut.Sub(ledgerNow))
+		b.lastCut = now.Add(-sinceCut)
 	}
 	n.ballot, n.cannotRun = b, false
 }

@@ -27,7 +27,7 @@ func (n *Node) cutAhead() {
 	}
 	b.nextLook = n.facts.Now.Add(left / 2)
 	n.wakeBy(b.nextLook)
-	n.do(CutPart{Stamp: n.nextSlot, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
+	n.do(CutPart{Stamp: n.plan.Cut, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
 }
 
 // FoundWork answers a CutPart that made no part. If next to nothing waits, the next look is the last.

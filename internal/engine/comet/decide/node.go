@@ -69,6 +69,7 @@ type Node struct {
 	strain time.Duration
 	// nextSlot is on the ledger's clock.
 	nextSlot time.Time
+	plan     Plan
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
 	ballot  *ballot
 	machine *machine

@@ -121,7 +121,7 @@ func (n *Node) giveProposal() {
 	case p.NewKey && !backed:
 		n.do(CheckKey{Round: p.Round, Late: int(p.Round) > quorum.Faulty(len(b.Turns))})
 		n.wakeBy(n.facts.Now.Add(keyPoll))
-	case !here || !n.due(b.slot.Add(-n.cfg.Interval/4)):
+	case !here || !n.due(b.granted.Add(-n.cfg.Interval/4)):
 	case objection == nil || backed:
 		p.givenTo = n.machine
 		n.do(GiveProposal{p.Round})
@@ -148,5 +148,5 @@ func (n *Node) beginning(view *Outlook) time.Time {
 	case b.drafted || len(b.offers) > 0:
 		return b.expected().Add(3*view.Patience + n.strain) // its transactions are on their way
 	}
-	return b.expected().Add(view.Patience + n.strain)
+	return b.expected().Add(view.Patience + n.strain + n.leeway())
 }

@@ -1,0 +1,70 @@
+package decide
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/hold"
+)
+
+// Most of a fast ledger's CPU is the fixed price of its blocks. So a node whose machine is short of cores eases the
+// pace: it leaves a longer gap before the blocks that it proposes, and those are fuller. The budget stays as it is, so
+// the validators need not agree on the gap. See journal/pace.md.
+const (
+	// calmWait is the longest that a thread waits for a core, on average, on a machine that has some to spare.
+	calmWait = 400 * time.Microsecond
+	// A gap is at most mostEasing intervals. It shrinks by one part in recoveryParts with each block.
+	mostEasing, recoveryParts = 3, 16
+)
+
+// longestGap is the interval itself if that is a slow one, whose cuts are promised to those who hold work for them, or
+// if the ledger makes a block at every slot.
+func (p Pacer) longestGap() time.Duration {
+	if p.Saves == 0 {
+		return p.Interval
+	}
+	return max(p.Interval, min(mostEasing*p.Interval, hold.LeastInterval))
+}
+
+// ease gives the gap that follows another, while threads wait so long for a core.
+func (p Pacer) ease(gap, coreWait time.Duration) time.Duration {
+	wanted := p.Interval * min(coreWait, mostEasing*calmWait) / calmWait
+	return min(max(p.Interval, wanted, gap-gap/recoveryParts), p.longestGap())
+}
+
+// isSpent reports whether a ledger has next to no slots saved, if a block with this stamp leaves it this one.
+func (p Pacer) isSpent(slot, stamp time.Time) bool { return slot.After(stamp.Add(-p.longestGap())) }
+
+// MayEase reports whether the next Begin needs a Ballot.CoreWait. A quiet ledger's does not.
+func (n *Node) MayEase() bool {
+	b := n.ballot
+	return b != nil && n.cfg.longestGap() > n.cfg.Interval && n.cfg.isSpent(n.nextSlot, b.LastStamp)
+}
+
+// planCut sets when the block after one with this stamp is to be cut. The slots that a long gap passes are not saved.
+func (n *Node) planCut(stamp time.Time, coreWait time.Duration) {
+	n.plan = Plan{Cut: n.nextSlot, Gap: n.cfg.ease(n.plan.Gap, coreWait)}
+	if n.plan.Gap > n.cfg.Interval && n.cfg.isSpent(n.nextSlot, stamp) {
+		n.nextSlot = later(n.nextSlot, n.cfg.SlotAfter(stamp))
+		n.plan.Cut = later(n.nextSlot, stamp.Add(n.plan.Gap))
+	}
+}
+
+// Plan is when a node would cut the next block, on the ledger's clock, and the gap to each after that.
+type Plan struct {
+	Cut time.Time
+	Gap time.Duration
+}
+
+// Plan is that of the ballot.
+func (n *Node) Plan() Plan { return n.plan }
+
+// After is the first cut after a time.
+func (p Plan) After(t time.Time) time.Time {
+	if p.Cut.After(t) {
+		return p.Cut
+	}
+	return t.Add(p.Gap - t.Sub(p.Cut)%p.Gap)
+}
+
+// leeway is how much later than this node another may cut, for being shorter of cores.
+func (n *Node) leeway() time.Duration { return n.cfg.longestGap() - max(n.plan.Gap, n.cfg.Interval) }
