@@ -72,12 +72,12 @@ func work(ctx context.Context, s *Set, longest time.Duration) (left bool) {
 	return errors.Is(context.Cause(ctx), ErrHung)
 }
 
-func TestABusyAppLeavesAHungGatewayInHalfASecondForOneThatAnswers(t *testing.T) {
+func TestABusyAppLeavesAHungGatewayInAThirdOfASecondForOneThatAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, gateways := setOf(time.Millisecond, never, time.Millisecond)
 		time.AfterFunc(time.Minute, func() { gateways[0].delay.Store(int64(never)) })
 		began := time.Now()
-		if !work(t.Context(), s, time.Minute+time.Second/2) || time.Since(began) < time.Minute {
+		if !work(t.Context(), s, time.Minute+time.Second/3) || time.Since(began) < time.Minute {
 			t.Errorf("the gateway hung after a minute, and the visit ended after %v", time.Since(began))
 		}
 		if work(t.Context(), s, time.Minute) {

@@ -158,6 +158,7 @@ func Dial(config Config) (*Client, error) {
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping, Unprobed: config.Unprobed,
 			AnswerBytes: answerBytes, Silent: func() { c.leaveSilent(index) },
+			Late: func() { c.warmHeir(index) },
 		})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
@@ -250,13 +251,28 @@ func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%le
 // leaveSilent moves on from a node that has hung, unless all seem to have.
 func (c *Client) leaveSilent(index int) {
 	from := c.stay.Load()
+	if next, found := c.heir(from, index); found {
+		c.nodes[next].link.Mux.Succeed(c.nodes[index].link.Mux)
+		c.moveTo(from, next, errSilent)
+	}
+}
+
+// warmHeir has the next node's handshake run while a late one is probed. So a move finds its connection made, and no
+// client keeps a second one while all is well.
+func (c *Client) warmHeir(index int) {
+	if next, found := c.heir(c.stay.Load(), index); found {
+		c.nodes[next].link.Mux.Warm()
+	}
+}
+
+// heir is the node that would follow one that hangs, if that is the one in use.
+func (c *Client) heir(from *stay, index int) (_ int, found bool) {
 	for _, next := range c.successors(index) {
 		if from.index == index && !c.nodes[next].link.Mux.Silent() && !c.shuns(next) {
-			c.nodes[next].link.Mux.Succeed(c.nodes[index].link.Mux)
-			c.moveTo(from, next, errSilent)
-			return
+			return next, true
 		}
 	}
+	return 0, false
 }
 
 // shun leaves a node that answers but does not do its work, and keeps away from it for a while, however quick or

@@ -49,6 +49,8 @@ type proxy struct {
 	silent atomic.Bool
 	// delay is added in each direction.
 	delay atomic.Int64
+	// dialled says that it has had a connection.
+	dialled atomic.Bool
 }
 
 func (p *proxy) pipe(to io.Writer, from io.Reader) {
@@ -77,6 +79,7 @@ func newProxy(t *testing.T, node ledger.Node, breakAfter int64) *proxy {
 			if err != nil {
 				return
 			}
+			p.dialled.Store(true)
 			server, err := net.Dial("tcp", node.Address)
 			if err != nil {
 				client.Close()

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,44 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
-// The client has no timeout, ping or comparison that would end its wait.
+// patientClient has two nodes, and no timeout, ping or comparison that would end a wait.
+func patientClient(t *testing.T) (_ *ledger.Client, proxies [2]*proxy) {
+	world := ledgertest.NewWorld("port")
+	for i := range proxies {
+		node := ledgertest.NewMemory(t, world.Spec)
+		node.Step()
+		proxies[i] = newProxy(t, node.Node, 1<<40)
+	}
+	client, err := ledger.Dial(ledger.Config{
+		Name: world.Ledger, Nodes: []ledger.Node{proxies[0].Node, proxies[1].Node},
+		Key: world.Relays["port"], OnDemand: true, Ping: time.Hour, Patience: time.Hour,
+	})
+	must(t, err)
+	t.Cleanup(client.Close)
+	return client, proxies
+}
+
+// A large request is given seconds to cross its link, so the node is late for long before it is left.
+func TestAClientDialsTheNextNodeWhileItsOwnIsLate(t *testing.T) {
+	client, proxies := patientClient(t)
+	_, err := client.Survey(t.Context(), &ledgerv1.SurveyRequest{})
+	must(t, err)
+	own, next := proxies[0], proxies[1]
+	if client.Node() != own.Node {
+		own, next = next, own
+	}
+	own.silent.Store(true)
+	go func() {
+		_, _ = client.ReadRoute(t.Context(), &ledgerv1.ReadRouteRequest{Peer: strings.Repeat("x", 32<<10)})
+	}()
+	for !next.dialled.Load() && client.Node() == own.Node {
+		time.Sleep(time.Millisecond)
+	}
+	if client.Node() != own.Node {
+		t.Error("the client left its node before it dialled the next")
+	}
+}
+
 func TestAClientLeavesANodeThatHangsWhileItOwesAnAnswer(t *testing.T) {
 	for name, ask := range map[string]func(context.Context, *ledger.Client) error{
 		"a request": func(ctx context.Context, client *ledger.Client) error {
@@ -26,19 +64,7 @@ func TestAClientLeavesANodeThatHangsWhileItOwesAnAnswer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			world := ledgertest.NewWorld("port")
-			var proxies [2]*proxy
-			for i := range proxies {
-				node := ledgertest.NewMemory(t, world.Spec)
-				node.Step()
-				proxies[i] = newProxy(t, node.Node, 1<<40)
-			}
-			client, err := ledger.Dial(ledger.Config{
-				Name: world.Ledger, Nodes: []ledger.Node{proxies[0].Node, proxies[1].Node},
-				Key: world.Relays["port"], OnDemand: true, Ping: time.Hour, Patience: time.Hour,
-			})
-			must(t, err)
-			defer client.Close()
+			client, proxies := patientClient(t)
 			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 			defer cancel()
 			must(t, ask(ctx, client))

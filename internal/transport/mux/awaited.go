@@ -30,12 +30,13 @@ type awaited struct {
 
 func (t *Transport) newAwaited() *awaited {
 	a := new(awaited)
-	a.Watch = silence.New(silence.Config{Probe: t.ping, Excused: a.mayBeCrossing, Judged: func() {
+	judged := func() {
 		if a.Silent() && t.config.Silent != nil {
 			a.fastest.Store(0)
 			t.config.Silent()
 		}
-	}})
+	}
+	a.Watch = silence.New(silence.Config{Probe: t.ping, Late: t.config.Late, Excused: a.mayBeCrossing, Judged: judged})
 	return a
 }
 
@@ -91,6 +92,9 @@ func (t *Transport) HangUp() {
 		c.fail(errAbandoned)
 	}
 }
+
+// Warm begins to make the connection, unless there is one. It does not block, and the next call meets any failure.
+func (t *Transport) Warm() { _, _ = t.attempt() }
 
 // Connected is silence.Watch.Connected.
 func (t *Transport) Connected(took time.Duration) { t.awaited.Connected(took) }

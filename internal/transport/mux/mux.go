@@ -39,6 +39,8 @@ type Config struct {
 	Ping, PingTimeout time.Duration
 	// Silent, if set, is called when a client finds its server silent: see Transport.Await. It must not block.
 	Silent func()
+	// Late, if set, is called likewise when the server is first probed for that.
+	Late func()
 }
 
 const (

@@ -44,8 +44,8 @@ type ClientConfig struct {
 	// Unprobed, if set, is asked at each dial of a mux client whether nothing is awaited on the connection unasked. The
 	// kernel then sends no probes, so a cut shows only when the client next sends or pings.
 	Unprobed func() bool
-	// Silent is as in mux.Config.
-	Silent func()
+	// Silent and Late are as in mux.Config.
+	Silent, Late func()
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
 	// AnswerBytes has lower bounds for a mux client, by procedure.
@@ -109,7 +109,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport = mux.NewTransport(dial, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
-		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping, Silent: config.Silent,
+		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping, Silent: config.Silent, Late: config.Late,
 	})
 	return &Client{connect.NewClient(transport, config.Interceptors...), transport, transport.Close, nil}, nil
 }
