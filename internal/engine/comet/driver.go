@@ -140,6 +140,7 @@ func (n *node) facts() decide.Facts {
 func (n *node) open() error {
 	n.ballot.opened = true
 	n.followPace()
+	n.metrics.gap.Set(n.core.Plan().Gap.Seconds())
 	n.metrics.height.Set(float64(n.chain.height()))
 	if n.chain.last != nil && !n.chain.firstFormat() && !n.tidied {
 		n.tidied = true

@@ -8,7 +8,7 @@ import (
 // metrics say whether a node is taking part, and which stage of a block is slow.
 type metrics struct {
 	height, voted, answering, peers   prometheus.Gauge
-	validators, signers               prometheus.Gauge
+	validators, signers, gap          prometheus.Gauge
 	decided, published, execute, held prometheus.Histogram
 	skipped, lostRounds, doubleSigned prometheus.Counter
 }
@@ -35,6 +35,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		validators: gauge("ferry_comet_validators", "Validators in the present set."),
 		signers: gauge("ferry_comet_signing_validators",
 			"Those of them that are signing, as far as this node can see."),
+		gap: gauge("ferry_comet_block_gap_seconds",
+			"The time that this node leaves between a busy ledger's blocks. It is over block_ms while cores are short."),
 		decided: seconds("ferry_comet_decide_seconds",
 			"From a block's cut until it was decided, while this node answers."),
 		published: seconds("ferry_comet_publish_seconds",

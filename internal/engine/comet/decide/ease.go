@@ -66,5 +66,11 @@ func (p Plan) After(t time.Time) time.Time {
 	return t.Add(p.Gap - t.Sub(p.Cut)%p.Gap)
 }
 
-// leeway is how much later than this node another may cut, for being shorter of cores.
-func (n *Node) leeway() time.Duration { return n.cfg.longestGap() - max(n.plan.Gap, n.cfg.Interval) }
+// latestCut is when a sound proposer has cut a busy ballot's block, even one that eases more than this node does.
+func (n *Node) latestCut() time.Time {
+	b := n.ballot
+	if gap := n.cfg.longestGap(); gap > n.cfg.Interval {
+		return later(b.expected(), b.lastCut.Add(gap))
+	}
+	return b.expected()
+}

@@ -148,5 +148,5 @@ func (n *Node) beginning(view *Outlook) time.Time {
 	case b.drafted || len(b.offers) > 0:
 		return b.expected().Add(3*view.Patience + n.strain) // its transactions are on their way
 	}
-	return b.expected().Add(view.Patience + n.strain + n.leeway())
+	return n.latestCut().Add(view.Patience + n.strain)
 }

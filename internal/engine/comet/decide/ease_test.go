@@ -1,0 +1,93 @@
+package decide
+
+import (
+	"testing"
+	"time"
+)
+
+// pacing is a node whose ledger always has work, and whose blocks are decided 30 ms after their cuts.
+type pacing struct {
+	*Node
+	cut time.Time
+}
+
+func newPacing(p Pacer) *pacing { return &pacing{New(Config{Pacer: p}), origin} }
+
+// decide begins the ballot after a block that was cut at a time.
+func (p *pacing) decide(cut time.Time, coreWait time.Duration) {
+	if !p.MayEase() {
+		coreWait = 0
+	}
+	now := cut.Add(30 * ms)
+	p.Begin(now, now, Ballot{Height: 2, Turns: fourValidators, LastStamp: cut, CoreWait: coreWait})
+	p.cut = cut
+}
+
+// run cuts blocks as the node plans them, and returns their gaps.
+func (p *pacing) run(blocks int, coreWait time.Duration) (gaps []time.Duration) {
+	for range blocks {
+		p.decide(p.cut, coreWait)
+		cut := later(p.ballot.slot, p.ballot.begun)
+		gaps, p.cut = append(gaps, cut.Sub(p.cut)), cut
+	}
+	return gaps
+}
+
+func TestOnlyAFastLedgerEasesAndOnlyAsFarAsItIsShortOfCores(t *testing.T) {
+	fast := Pacer{Interval: 200 * ms, Saves: SavedSlots}
+	for _, c := range []struct {
+		name string
+		Pacer
+		coreWait, gap time.Duration
+	}{
+		{"cores to spare", fast, calmWait, 200 * ms},
+		{"few cores", fast, calmWait * 3 / 2, 300 * ms},
+		{"no cores", fast, time.Hour, 500 * ms},
+		{"a very fast ledger", Pacer{Interval: 50 * ms, Saves: SavedSlots}, time.Hour, 150 * ms},
+		{"a slow ledger", Pacer{Interval: 500 * ms, Saves: SavedSlots}, time.Hour, 500 * ms},
+		{"empty blocks", Pacer{Interval: 200 * ms}, time.Hour, 200 * ms},
+	} {
+		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[1:] {
+			if gap != c.gap {
+				t.Fatalf("%s: a gap is %v, want %v", c.name, gap, c.gap)
+			}
+		}
+	}
+}
+
+func TestAnEasedLedgerSavesNoSlotsAndComesBackToItsGrid(t *testing.T) {
+	p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+	p.run(100, time.Hour)
+	eased := p.cut
+	p.run(30, 0)
+	if took := p.cut.Sub(eased); took < 30*200*ms || took > 40*200*ms || p.cut.Sub(origin)%(200*ms) != 0 {
+		t.Errorf("30 blocks took %v, and the last is at %v", took, p.cut.Sub(origin))
+	}
+}
+
+func TestALoneCallOnAFullMachineStillGetsItsBlockAtOnce(t *testing.T) {
+	p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+	p.run(10, time.Hour)
+	if p.cut = p.cut.Add(time.Minute); p.run(1, time.Hour)[0] != 30*ms || p.MayEase() {
+		t.Error("a rested ledger eases")
+	}
+}
+
+// Validators' machines differ, so each must take the blocks of one that eases more or less than it does.
+func TestValidatorsNeedNotAgreeOnTheGap(t *testing.T) {
+	for _, waits := range [][2]time.Duration{{0, time.Hour}, {time.Hour, 0}} {
+		pacer := Pacer{Interval: 200 * ms, Saves: SavedSlots}
+		proposer, voter := newPacing(pacer), newPacing(pacer)
+		for range 50 {
+			voter.decide(proposer.cut, waits[1])
+			proposer.run(1, waits[0])
+			b := voter.ballot
+			b.busy = b.begun
+			givesUp := voter.beginning(&Outlook{Patience: pacer.Patience()})
+			if proposer.cut.Before(b.granted) || givesUp.Sub(proposer.cut) < pacer.Patience() {
+				t.Fatalf("waits %v: a block comes at %v, and the voter takes one from %v to %v", waits,
+					proposer.cut.Sub(origin), b.granted.Sub(origin), givesUp.Sub(origin))
+			}
+		}
+	}
+}
