@@ -34,9 +34,9 @@ type chain struct {
 	epoch *bft.Epoch
 	// unattested is the last block or none, unless a crash has lost the attestations of more.
 	unattested []*unattested
-	// backlog is the queued work that the last block left, and chore is as in decide.Facts.
-	backlog uint64
-	chore   bool
+	// backlog is the queued work that the last block left. chore and polls are as in package decide.
+	backlog      uint64
+	chore, polls bool
 	// pace and pacer are those of the next block, and repace is told of each pacer.
 	pace   registry.Pace
 	pacer  decide.Pacer
@@ -255,7 +255,8 @@ func (c *chain) next() (unrunnable error) {
 	registered, height := view.Registry(), c.last.GetHeight()+1
 	c.rules, c.services = registered.At(height).Rules, len(registered.Services)
 	c.noteFence(c.rules)
-	c.pace, c.chore = c.cfg.paceAt(registered, height), hasChore(view, c.last.GetTimeUnixMs())
+	c.pace = c.cfg.paceAt(registered, height)
+	c.chore, c.polls = choreAfter(view, c.last)
 	c.pacer = c.cfg.pacerFor(c.pace.Interval(), c.rules, registered.Peers)
 	c.repace(c.pacer)
 	return c.unlessLifted(c.noteOutgrown(registered.InForce(), ledger.MayRun(state, height)))

@@ -17,6 +17,8 @@ type Ballot struct {
 	BeginsEpoch bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
+	// Polls says that the last block took no step, and that the only chore is to look again at calls that wait.
+	Polls bool
 	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.
 	CoreWait time.Duration
 }
@@ -89,6 +91,9 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		n.planCut(ledgerNow.Add(-sinceCut), next.CoreWait)
 		b.granted, b.slot = now.Add(n.nextSlot.Sub(ledgerNow)), now.Add(n.plan.Cut.Sub(ledgerNow))
 		b.lastCut = now.Add(-sinceCut)
+	}
+	if n.polls++; !next.Polls {
+		n.polls = 0
 	}
 	n.ballot, n.cannotRun = b, false
 }

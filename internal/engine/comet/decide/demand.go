@@ -16,6 +16,9 @@ const LongestRest = 10 * time.Minute
 
 const reseatEvery = 2 * time.Second
 
+// quickPolls is how many blocks in a row may find nothing to do at the full pace. Workers are replaced within those.
+const quickPolls = 8
+
 // needsBlock reports whether the ballot should be decided at its slot.
 func (n *Node) needsBlock() bool {
 	b := n.ballot
@@ -26,13 +29,23 @@ func (n *Node) needsBlock() bool {
 	case !n.hasChore():
 		return n.due(b.lastCut.Add(LongestRest))
 	}
-	return n.cfg.Saves == 0 || n.due(b.lastCut.Add(n.cfg.Interval))
+	return n.cfg.Saves == 0 || n.due(b.lastCut.Add(n.choreGap()))
 }
 
-func (n *Node) hasChore() bool {
+// choreGap spares a fast ledger its full pace while a call stays held, and so lets it save slots for other calls.
+func (n *Node) choreGap() time.Duration {
+	if n.polls > quickPolls && !n.needsHeights() {
+		return n.cfg.longestGap()
+	}
+	return n.cfg.Interval
+}
+
+func (n *Node) hasChore() bool { return n.facts.Chore || n.needsHeights() }
+
+func (n *Node) needsHeights() bool {
 	b := n.ballot
 	asks := func(p *peer) bool { return p.connected && p.Wanted >= b.Height }
-	return n.facts.Chore || b.BeginsEpoch || n.wanted() >= b.Height || slices.ContainsFunc(n.peers, asks)
+	return b.BeginsEpoch || n.wanted() >= b.Height || slices.ContainsFunc(n.peers, asks)
 }
 
 // wanted is a height that this node needs the ledger to reach, or zero. One that has just started signs nothing until

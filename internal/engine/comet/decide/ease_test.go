@@ -91,3 +91,28 @@ func TestValidatorsNeedNotAgreeOnTheGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAFastLedgerLooksLessOftenAtACallThatStaysHeld(t *testing.T) {
+	n := New(Config{Pacer: Pacer{Interval: 200 * ms, Saves: SavedSlots}})
+	gapAfter := func(polls bool, facts Facts) (gap time.Duration) {
+		n.Begin(origin, origin, Ballot{Height: 2, Turns: fourValidators, LastStamp: origin, Polls: polls})
+		for n.facts = facts; ; gap += ms {
+			if n.facts.Now = origin.Add(gap); n.needsBlock() {
+				return gap
+			}
+		}
+	}
+	held := Facts{Chore: true}
+	for range quickPolls {
+		if gap := gapAfter(true, held); gap != 200*ms {
+			t.Fatalf("an early look comes after %v", gap)
+		}
+	}
+	got := [...]time.Duration{
+		gapAfter(true, held), gapAfter(true, Facts{Chore: true, Work: true}),
+		gapAfter(true, Facts{Chore: true, Wanted: 5}), gapAfter(false, held),
+	}
+	if got != [...]time.Duration{500 * ms, 0, 200 * ms, 200 * ms} {
+		t.Errorf("a later look, a transaction, a wanted height and a look after a step wait %v", got)
+	}
+}
