@@ -171,9 +171,14 @@ func (n *Node) proposer(round int32) Address { return n.ballot.Turns.Proposer(n.
 // expected is when a busy ballot's block should be cut.
 func (b *ballot) expected() time.Time { return later(b.slot, b.busy) }
 
+// overdue counts the wait for the last block's attestation too, if work was waiting at its end. A ledger whose archive
+// is slow would otherwise seem to rest.
 func (b *ballot) overdue(now time.Time) time.Duration {
-	if b.busy.IsZero() {
+	switch {
+	case b.busy.IsZero():
 		return 0
+	case b.busy.Equal(b.opened):
+		return max(0, now.Sub(later(b.slot, b.begun)))
 	}
 	return max(0, now.Sub(b.expected()))
 }

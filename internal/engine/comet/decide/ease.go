@@ -11,9 +11,9 @@ import (
 // the validators need not agree on the gap. See journal/pace.md.
 const (
 	// calmWait is the longest that a thread waits for a core, on average, on a machine that has some to spare.
-	calmWait = 400 * time.Microsecond
-	// A gap is at most mostEasing intervals. It shrinks by one part in recoveryParts with each block.
-	mostEasing, recoveryParts = 3, 16
+	calmWait = 350 * time.Microsecond
+	// A gap is at most mostEasing intervals. One block lengthens it, or shortens it, by at most one part in so many.
+	mostEasing, easingParts, recoveryParts = 3, 4, 16
 )
 
 // longestGap is the interval itself if that is a slow one, whose cuts are promised to those who hold work for them, or
@@ -25,9 +25,10 @@ func (p Pacer) longestGap() time.Duration {
 	return max(p.Interval, min(mostEasing*p.Interval, hold.LeastInterval))
 }
 
-// ease gives the gap that follows another, while threads wait so long for a core.
+// ease gives the gap that follows another, while threads wait so long for a core. It grows until they wait for no
+// longer than calmWait.
 func (p Pacer) ease(gap, coreWait time.Duration) time.Duration {
-	wanted := p.Interval * min(coreWait, mostEasing*calmWait) / calmWait
+	wanted := gap * min(coreWait, calmWait+calmWait/easingParts) / calmWait
 	return min(max(p.Interval, wanted, gap-gap/recoveryParts), p.longestGap())
 }
 

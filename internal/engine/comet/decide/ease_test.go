@@ -33,7 +33,7 @@ func (p *pacing) run(blocks int, coreWait time.Duration) (gaps []time.Duration) 
 	return gaps
 }
 
-func TestOnlyAFastLedgerEasesAndOnlyAsFarAsItIsShortOfCores(t *testing.T) {
+func TestOnlyAFastLedgerEasesAndOnlyWhileItIsShortOfCores(t *testing.T) {
 	fast := Pacer{Interval: 200 * ms, Saves: SavedSlots}
 	for _, c := range []struct {
 		name string
@@ -41,13 +41,13 @@ func TestOnlyAFastLedgerEasesAndOnlyAsFarAsItIsShortOfCores(t *testing.T) {
 		coreWait, gap time.Duration
 	}{
 		{"cores to spare", fast, calmWait, 200 * ms},
-		{"few cores", fast, calmWait * 3 / 2, 300 * ms},
+		{"few cores", fast, calmWait * 3 / 2, 500 * ms},
 		{"no cores", fast, time.Hour, 500 * ms},
 		{"a very fast ledger", Pacer{Interval: 50 * ms, Saves: SavedSlots}, time.Hour, 150 * ms},
 		{"a slow ledger", Pacer{Interval: 500 * ms, Saves: SavedSlots}, time.Hour, 500 * ms},
 		{"empty blocks", Pacer{Interval: 200 * ms}, time.Hour, 200 * ms},
 	} {
-		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[1:] {
+		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[6:] {
 			if gap != c.gap {
 				t.Fatalf("%s: a gap is %v, want %v", c.name, gap, c.gap)
 			}
@@ -114,5 +114,25 @@ func TestAFastLedgerLooksLessOftenAtACallThatStaysHeld(t *testing.T) {
 	}
 	if got != [...]time.Duration{500 * ms, 0, 200 * ms, 200 * ms} {
 		t.Errorf("a later look, a transaction, a wanted height and a look after a step wait %v", got)
+	}
+}
+
+func TestTheGapSettlesWhereTheMachineHasRoom(t *testing.T) {
+	p, gap := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots}), 200*ms
+	for range 30 {
+		gap = p.run(1, calmWait*(300*ms)/gap)[0]
+	}
+	if (gap - 300*ms).Abs() > 10*ms {
+		t.Errorf("the machine has room for a block in 300 ms, and the gap is %v", gap)
+	}
+}
+
+func TestALedgerSavesNoSlotsWhileItsWorkWaitsForAttestations(t *testing.T) {
+	p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+	for cut := origin; cut.Before(origin.Add(time.Minute)); cut = cut.Add(time.Second) {
+		if p.decide(cut, 0); !p.MayEase() && cut.After(origin) {
+			t.Fatalf("after %v its next slot is at %v", cut.Sub(origin), p.nextSlot.Sub(origin))
+		}
+		p.ballot.opened, p.ballot.busy = cut.Add(time.Second), cut.Add(time.Second)
 	}
 }
