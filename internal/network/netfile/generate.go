@@ -22,7 +22,7 @@ const AppToken = "app"
 // that a budget, which costs nothing until calls use it. See journal/pace.md.
 func NewBlockMS(engine string) int {
 	if engine == Comet {
-		return 250
+		return 200
 	}
 	return 500
 }

@@ -56,7 +56,7 @@ func TestAFieldInAnotherCaseIsUnknown(t *testing.T) {
 
 func TestANewLedgersPaceFollowsItsEngineUnlessItIsGiven(t *testing.T) {
 	t.Parallel()
-	for flags, want := range map[string]int{"--engine comet": 250, "": 500, "--engine comet --block-ms 1000": 1000} {
+	for flags, want := range map[string]int{"--engine comet": 200, "": 500, "--engine comet --block-ms 1000": 1000} {
 		o := testnet.New(t)
 		o.OK(strings.Fields("init --base-port 7000 " + flags)...)
 		if got := o.Network().Ledger("port").BlockMS; got != want {
