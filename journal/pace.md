@@ -2,5 +2,86 @@
 
 ## The problem
 
-Under load, nine tenths of a call's time was spent waiting for a block's slot. A call takes three blocks, or four with a worker, so its p99.9 is three or four intervals and a hop.
-The target of 1.1 s therefore needs an interval of about 250 ms, and a new ledger had 500.
+Under load, nine tenths of a call's time was spent waiting for a block's slot. A call takes three blocks, so its p99.9 is three or four intervals and the work between them.
+The target for `instant-small` is a median of 0.6 s, and a p99.9 of 1.1 s in calm and 1.5 s in every window. A new ledger had blocks of 500 ms.
+
+Faster blocks alone made the cut-off far worse: p99.9 was 9 to 12 s at 250 ms. Each further block a second, on every ledger, costs that network about 2.4 cores, and the machine was full.
+
+All trials here ran on 32 cores of an AMD EPYC that ran nothing else, one trial to a row. *Stolen* is the CPU seconds for which that machine waited for its host, and over 50 spoils a trial. Times are in ms.
+
+## The roofline
+
+With off-site blocks, a block takes 100 ms from its cut to its attestation. Agreeing is 28 of that. The other 72 are two requests to the archive in turn, since [the gate is read only after the copy has landed](../docs/disasters.md#the-fence).
+A hop, from a cut to the next ledger's proposer, is then 125 to 150 ms.
+
+With unrelated phases a call waits half an interval at each of three cuts. So its median is one and a half intervals, two hops and an attestation: about 680 ms at 200, and 600 at 150.
+A machine of 32 cores has no room for 150 on 169 validators. Each ms off the archive's step would take three off a call.
+
+## Phases, holds and other paces
+
+These trials were cut to 34 s, with a calm and a cut-off. Cores are in calm, without the load and the archive's server.
+
+| Blocks | Holds deliveries | Calm median | Calm p99.9 | Cut-off p99.9 | Cores | Stolen |
+|---|---|---|---|---|---|---|
+| 250 | Yes | 2,469 | 4,714 | Never | 18.5 | 99 in both |
+| 250 | No | 855 | 1,563 | 12,084 | 17.0 | |
+| 250, with a gap of six times the time to agree | No | 818 | 1,257 | 9,222 | 15.7 | 2 |
+| 200, with the same | No | 777 | 1,306 | 11,203 | 17.8 | 3 |
+| 250, hubs opposite members | Yes | 1,046 | 1,654 | 11,029 | 15.9 | 19 |
+| 300, hubs opposite members | Yes | 1,171 | 1,715 | 9,428 | 15.1 | 28 in both |
+| 150, with a gap of ten times the time to agree | No | 1,068 | 1,922 | 10,944 | 20.5 | |
+| 125 for hubs, and 300 for the rest | No | 1,009 | 1,665 | 15,145 | 17.3 | 100 |
+
+- **Opposite phases lost.** They pay only if a hop takes under half an interval, and otherwise cost a third interval on every round trip. They had won with no archive. On one machine they also make all members cut at once, which added 20 to 40 ms to a block. The phases stay spread.
+- **Holding deliveries showed no gain at 250 ms:** 15.9 cores with it, and 15.7 without, in the two undisturbed trials. It ties cuts to a grid that relays predict, so it now ends under 500 ms.
+  The code stays, since [a wide network with slow blocks](blocks-on-demand.md#why-holding-stays) saves a sixth of its nodes' CPU by it. The gateway's hold stays too. It follows the cuts that its node names, so it needs no grid.
+- **The time to agree was the wrong signal,** and its gap never came into play. On the full machine agreeing took 10 to 25 ms longer, while the archive's step went from 72 ms to 170, and at the hubs to over 500.
+
+## What tells that a machine is full
+
+| Signal | Verdict |
+|---|---|
+| The time to agree | Built, and lost as above. |
+| The time to attest, over its usual value | Not built. It forgets a long shortage, and takes a far bucket or a lost neighbour for one. |
+| The deadlines of the waiting calls | Not built. It would slow the calls that have minutes, and the target counts those too. |
+| The machine's pressure, in `/proc/pressure` | Not built. A container sees its host's, and not its own quota. |
+| **How long the process's threads wait for a core** | Chosen. It was 150 to 300 µs a turn in calm, and 730 to 1,050 on the full machine. |
+
+Only the proposer acts on it. The budget that voters enforce is unchanged, so no rule or message is new, and a validator of the last release takes such blocks.
+Its patience of 400 ms covers the 300 that a gap can add at 200. A node reads the signal only while it has no slots to spare, so a quiet ledger pays nothing for it.
+
+The first form made the gap the interval times the wait over a threshold. These trials were of 46 s, with hung nodes and gateways before the cut-off. Their build also had early offers, and cheaper signatures and uploads.
+
+| Blocks | Threshold, µs | Calm median | Calm p99.9 | Hung p99.9 | Cut-off p99.9 | Members' gap at the cut-off | Stolen |
+|---|---|---|---|---|---|---|---|
+| 250 | None | 797 | 1,417 | 2,107 | 7,198 | 250 | 52 |
+| 250 | 800 | 903 | 1,624 | 2,046 | 6,943 | 281 | 70 |
+| 250 | 400 | 1,001 | 1,861 | 2,310 | Never | 431 | 64 |
+| 250 | 150 | 949 | 1,689 | 2,023 | 2,767 | 500 | 9 |
+| 200 | 400 | 695 | 1,106 | 1,845 | 3,394 | 385 | 10 |
+| 167 | 250 | 881 | 1,661 | 2,148 | 4,900 | 500 | 89 |
+
+The cut-off wants the whole 500 ms soon, and calm wants no easing at all. No one threshold gives both. So the gap now grows by up to a quarter with each block for as long as the wait is over 350 µs, and the default is 200 ms.
+
+The third row showed an older fault. A ledger that waited for its archive counted that time as rest, and saved slots. It then read no signal, and its gateways stopped gathering calls. That wait is now charged, if work was waiting at its end.
+That trial also had 84 violations, whose kind was not recorded. An overload of five ledgers with the same build, in which 14,000 calls expired, had none.
+
+## A ledger with few calls
+
+It makes a block only for work, so the pace costs it nothing, with one exception. A call that stays held caused a block in every interval, which would now be five a second for as long as a pair is stalled.
+After eight blocks that take no step, such a look comes every 500 ms, as it did before.
+
+## Silence
+
+Five ledgers at 250 ms, in one trial on a busy machine, showed where the slowest calls of each fault waited.
+
+| Fault | What a call lost | Change |
+|---|---|---|
+| The serving node hangs | 100 to 270 ms for a lost round, once, and up to a slot at each of the next two hops | A client dials the next node while it probes a late one. That hides a handshake, and was not timed alone. |
+| A gateway hangs | 500 ms to hear an outcome, and 1,000 for a worker's vote | An app waits 100 and 150 ms, for 150 and 250. A dozing connection takes 125, which is the bound. |
+| A worker's copy hangs | 1,000 ms | None |
+
+- **A second connection that is always open** would hide the same handshake, but every idle link would pay for it.
+- **One verdict for all was not built.** Siblings, gateways and busy relays all wait for a hung node at the same time, so a shared verdict would reach them no sooner than their own.
+  A relay with a thin route does find out late, and pays up to a slot at each end. But its only link to the destination is to the node that hangs, so nobody could tell it.
+- **The validator that took 28 s to vote** was on 75 hosts, and did not recur on one machine.
