@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -87,8 +86,7 @@ func (s *shared) collect(
 		if len(feeds) > 0 && (!time.Now().Before(fetchAt) || polled && idle && tries == 0) {
 			slices.SortFunc(feeds, func(a, b *feed) int { return a.Peer - b.Peer })
 			first := max(0, slices.IndexFunc(feeds, func(f *feed) bool { return f.Peer == source }))
-			head := append(codec.AppendUints([]byte{fetchMessage}, uint64(m.height)), m.id[:]...)
-			feeds[(first+tries)%len(feeds)].Send(head, codec.AppendUints(nil, places...))
+			feeds[(first+tries)%len(feeds)].fetch(m, places)
 			tries, askedAt, askedSize = tries+1, time.Now(), size
 			fetchAt = time.Now().Add(patience / 4 * time.Duration(min(tries, 16)))
 		}

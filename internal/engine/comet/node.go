@@ -67,6 +67,8 @@ type node struct {
 	courier      courier.Courier
 	attestations [recentHeights + 1]keptAttestation
 	anchoring    anchoring
+	// fetchedAhead has the last heights whose transactions were asked for before their ballots.
+	fetchedAhead [mostAhead]int64
 	// ownProofs are those of the validator keys that the driver has found.
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog

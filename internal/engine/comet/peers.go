@@ -177,6 +177,9 @@ func (n *node) receive(m message) error {
 			n.takeProof(hindsight.PassedOn+p.name, m.body)
 		}
 		return n.take(m)
+	case decisionMessage:
+		n.fetchAhead(m)
+		return n.take(m)
 	case signatureMessage:
 		n.core.HearSigned(m.peer, m.height)
 		fallthrough

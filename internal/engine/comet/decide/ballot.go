@@ -17,6 +17,8 @@ type Ballot struct {
 	BeginsEpoch bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
+	// Ahead is for how many later heights a node that is behind may ask at once.
+	Ahead int64
 	// Polls says that the last block took no step, and that the only chore is to look again at calls that wait.
 	Polls bool
 	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.

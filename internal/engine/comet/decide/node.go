@@ -87,6 +87,8 @@ type Node struct {
 	remembered bool
 	proof      Proof
 	asked      request
+	// askedAhead is the last height that was asked for before its ballot.
+	askedAhead int64
 	told       told
 
 	// The rest is of the last call of Next.
@@ -188,6 +190,7 @@ func (n *Node) follow() {
 		n.steer()
 	}
 	n.repair()
+	n.askAhead()
 }
 
 func (n *Node) setAnswering(level bool) {

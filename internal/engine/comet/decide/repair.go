@@ -84,3 +84,16 @@ func (n *Node) repair() {
 		n.do(GiveVotes{})
 	}
 }
+
+// askAhead has a node that is behind ask once for each of the next heights. One at a time would cost it two round trips
+// a block, and a far node would never catch up with a fast ledger. A node that signs has been sent their votes.
+func (n *Node) askAhead() {
+	b := n.ballot
+	for height := max(n.askedAhead, b.Height) + 1; n.machine == nil && height <= b.Height+b.Ahead; height++ {
+		if !overAThird(n.count(func(p *peer) bool { return p.connected && p.decided >= height }), len(n.turns)) {
+			return
+		}
+		n.askedAhead = height
+		n.do(Ask{height})
+	}
+}

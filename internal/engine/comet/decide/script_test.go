@@ -134,7 +134,7 @@ func (s *script) tell(w words) {
 		s.node.Next(s.facts)
 	case "ballot": // a proposes in round 0 of every fourth height
 		f.Height, f.Attested, f.Decided, f.Work, f.Trial = w.number(1)-1, w.number(1)-1, false, false, Trial{}
-		next := Ballot{Height: w.number(1), Turns: s.turns, Parts: w.has("parts")}
+		next := Ballot{Height: w.number(1), Turns: s.turns, Parts: w.has("parts"), Ahead: w.named("ahead")}
 		if next.Height > 1 {
 			next.LastStamp = f.Now
 		}
