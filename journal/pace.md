@@ -84,4 +84,11 @@ Five ledgers at 250 ms, in one trial on a busy machine, showed where the slowest
 - **A second connection that is always open** would hide the same handshake, but every idle link would pay for it.
 - **One verdict for all was not built.** Siblings, gateways and busy relays all wait for a hung node at the same time, so a shared verdict would reach them no sooner than their own.
   A relay with a thin route does find out late, and pays up to a slot at each end. But its only link to the destination is to the node that hangs, so nobody could tell it.
-- **The validator that took 28 s to vote** was on 75 hosts, and did not recur on one machine.
+
+## The validator that took 28 s to vote
+
+That was on 75 hosts, in ledgers that span continents, and its logs are gone. The likely cause shows on one machine. A node that is behind asked for one block's decision, then for its transactions, and only then for the next.
+Across an ocean that is 420 ms a block, so it gains little on a ledger of 500 ms and loses ground on one of 200.
+
+It now asks for up to eight heights at once, and for each decision's transactions as that arrives. The messages are the old ones. In `far-rejoin`, with both builds side by side once, the far validator voted after **2.8 s, where it had taken 8.7**.
+At 200 ms the earlier build fell further behind until it copied its siblings' state. That took no time in the bench, which seems to put no distance between a copier and its sources, so the scenario has blocks of 500 ms.
