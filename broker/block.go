@@ -107,9 +107,11 @@ type Block struct {
 	agenda         agenda
 	// quotas are in the order of Env.Limits.
 	quotas   []quota
+	burnt    map[Work]int64
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	granting granting
 	outboxes drain
 	// summonses are settled at the block's end.
 	summonses []summons
@@ -155,6 +157,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
 	}
 	block.adoptVersions()
+	block.adoptModules()
 	block.adoptPace()
 	block.readClock()
 	block.advanceStallClock()
@@ -292,12 +295,14 @@ func (b *Block) End() Output {
 			b.routesWith(peer.Name)
 		}
 	}
+	b.measureOutput()
 	out := Output{Rotation: b.rotation}
 	b.agenda.sealing, b.outboxes = nil, b.drainOf(maps.Values(b.routes), (*peerRoutes).drainsOutboxes)
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
 		b.surveyLag(r)
 		b.seal(r, &out)
+		b.reportGrant(r)
 		b.reportBacklog(r)
 		b.timeSealing(r)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {

@@ -19,8 +19,10 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [proposed-keys](proposed-keys.md): when validators accept a new encryption key.
 - [parents-and-verdicts](parents-and-verdicts.md): a call's parent, and the destination's proofs.
 - [versions](versions.md): the rules' version in ledger state.
+- [modules](modules.md): contracts as metered WebAssembly.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
+- [one-digest](one-digest.md): where a payload is hashed and copied, and why one digest was not built.
 - [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
 - [resting](resting.md): how the other services go on meanwhile.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
@@ -50,6 +52,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
 - [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
+- [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
@@ -120,6 +123,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cheap-blocks](cheap-blocks.md): what a fenced block costs, kept links, remembered signatures, and why it still has four syncs.
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
+- [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
@@ -138,6 +142,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [transport](transport.md): why links to a ledger do not use HTTP/2.
 - [wake-ups](wake-ups.md): what a process pays beside its work.
 - [large-sets](large-sets.md): what grows with the square of the validators.
+- [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
+- [pulling-links](pulling-links.md): how validators share their links under a flood.
+- [gray-shares](gray-shares.md): a connection's streams, a gateway's slow disk, what doctor blames, and a minute with no disk.
 - [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.
 - [callers-accounts](callers-accounts.md): what each caller may hold of a node's memory.
 - [relays-on-demand](relays-on-demand.md): teams, roll calls and summonses in place of the sweep.
@@ -155,6 +162,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [standby](standby.md): when a second copy of a worker takes over.
 - [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
+- [dozing](dozing.md): how a row wakes an idle PostgreSQL connector without `NOTIFY`.
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
 - [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 - [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.

@@ -101,7 +101,13 @@ func (k *keys) pairWith(other identity.PublicKey) []byte {
 func (k *keys) Readers() string { return k.readers.Load().name }
 
 func (k *keys) wrap(to *readers, key []byte, name string, content []byte) []byte {
-	object := codec.AppendBytes(append([]byte(wrappedLine), k.self[:]...), seal(key, name, content))
+	// A copy of a block is large, so it is sealed where it stays. eachBytes is room for the head, or one node's key.
+	const eachBytes = 128
+	aead := cipherOf(key)
+	sealedBytes := len(sealedLine) + len(content) + aead.Overhead()
+	object := make([]byte, 0, sealedBytes+eachBytes*(1+len(to.pairs)))
+	object = codec.AppendUints(append(append(object, wrappedLine...), k.self[:]...), uint64(sealedBytes))
+	object = aead.Seal(append(object, sealedLine...), nil, content, []byte(name))
 	label := fmt.Sprintf("%x", sha256.Sum256(object))
 	for _, pair := range to.pairs {
 		object = codec.AppendBytes(object, seal(pair, label, key))

@@ -1,0 +1,62 @@
+# Admission by credit
+
+## The problem
+
+A gateway took every call until a [stated queue](stated-backlogs.md) had been long for two blocks, and it never looked at a call's timeout. So whatever came in an overload's first seconds was saved, and
+a queue that nobody states, at a link or at a worker with no concurrency, met no refusal at all. When eight members stepped to four times what a hub carries, 5,963 calls expired or stalled.
+When the CPU was offered ten times what it carries, 76,000 calls were saved in the first 10 s, and 350 a second ended.
+
+## The design
+
+[Admission](../docs/admission.md) describes it. A flow's credit is a rate times a wait. These were the choices.
+
+- **The grant is a rate, and not a number of calls.** An earlier trial gave each gateway an allowance for bursts, and found no number that suited both a flood and a cut-off. The two differ in their timeouts: a burst that may wait
+  for ten minutes harms nobody. With a rate, each call's own timeout says how much of it may be used.
+- **It goes in the load message,** whose end earlier rules ignore, so it needs no new feature. Its notice has a kind that earlier gateways pass over.
+- **Only a peer whose calls wait gets the measured grant.** A delivery that is over its intake rate also counts as passed over, so one peer could otherwise lower everyone's grant.
+- **Ages come from counts.** The gateway notes when the n-th call came, and takes calls to leave in order. That needs no record for each call, and covers other gateways' calls.
+- **The proposer enforces the inboxes' allowance, and not the broker.** CometBFT's proposer runs nothing, so a delivery that the broker put off would be stored with every block that tried it.
+
+What went: the limit that was steered in calls with its four cases, the guess at how many calls are on their way, and the limit from one block's speed. What stayed: the test of whether a queue drains, since
+an outage and a flood leave the same queue, and the broker's timing of a peer that states nothing, which is part of rules 6. So the gateway's rule did not shrink. It was 234 lines, and is about 420.
+
+## Figures
+
+Each is one run on four cores of a busy machine, with the load on the same four. `flood-short` confines the network to two of them.
+
+| `flood-short` | Saved in the first 10 s | Outcomes a second then | Later |
+|---|---|---|---|
+| Before | 76,288 | 350 | 2,840 |
+| Grants and timeouts alone | 91,483 | 516 | 3,093 |
+| A starved ledger also saves only what its peers end | 67,489 | 344 | 3,399 |
+| It also signs only 1,024 calls, or four times its last block | 46,365 | 837 | 3,027 |
+| The same with twice | 50,479 | 1,768 | 3,100 |
+| Four times, and starved from its first slow block | 45,466 | 1,741 | 3,309 |
+
+It signs three times as much now, since a batch of 10,000 calls takes four blocks with twice. The last rule lost because a sound burst on busy cores makes a slow block too.
+
+| `surge` | Expired or stalled | Outcomes a second in the flood |
+|---|---|---|
+| Before | 5,963 | 1,399 |
+| Grants, with half of each timeout | 0 and 37 | 1,375 and 1,410 |
+| A third of that wait once calls are refused | 0 | 1,462 |
+
+## What I got wrong
+
+- **A cap of 30 s on a long timeout's credit.** One block that passes over a route gives it an equal part of the hub's output, and 30 s of that is less than a sound manifest. It went before it was measured.
+- **I let the grant rise at once.** A hub with narrow links has a block with room now and then, which stated the whole capacity again, and 1,263 calls of a flood expired. It now at most doubles in a second.
+- **Expired calls show no pace, so a flow whose calls all expired passed for an outage,** and lost its limit. Any receipt now shows that the peer is there.
+- **The limit on what is signed did nothing at first,** even at 256 calls. Services with no backlog may pass the window, and a flood of small batches never has one.
+- **A pace that remembers 2 s** made a ledger with blocks of 3 s alternate between full and nearly empty ones, and cost it 30% in the model. So did a memory of 10 s for what a block has run.
+- **The trip followed a slow link's queue upwards,** so that calls were never late. It now rises only while the open calls do not.
+- **A limit that follows the pace chokes a callee that is merely slow.** In the model it fell to 40% of its calls for good. The probe in `ages.go` ends that.
+
+## Known issues under load that remain
+
+| Issue | Why |
+|---|---|
+| The first seconds of a surge | Nobody knows what a worker, a link or a shared core can carry until it has been tried. A hub in `flood-short` ran a calm block in 17 ms, and needed 8 s for one that was ten times as large. The only cure is to hold a burst for a round trip or two, which would make every sound cut-off late. |
+| Hundreds of stuck callees | A stuck callee looks like an idle one, and room for every first call has no bound. A grant is for the route, and does not tell them apart either. |
+| Uploads at a narrow link | The gateway cannot tell many honest addresses behind one link from as many that hold its memory on purpose. Credit is for calls that have arrived, so it does not bear on this. |
+| A very distant gateway's queries | A node does not know a query's way back. The remedy is a deadline in the request that allows for it, which is a change to the ledger's interface that was not made here. |
+| Calls that end as `stalled` | [Offering them](bugs/calls-near-their-deadline-stall-unoffered.md) costs a round of votes that is then void. It follows an expiry, which credit makes rare. |
