@@ -11,7 +11,7 @@ import (
 // the validators need not agree on the gap. See journal/pace.md.
 const (
 	// calmWait is the longest that a thread waits for a core, on average, on a machine that has some to spare.
-	calmWait = 350 * time.Microsecond
+	calmWait = 500 * time.Microsecond
 	// A gap is at most mostEasing intervals. One block lengthens it, or shortens it, by at most one part in so many.
 	mostEasing, easingParts, recoveryParts = 3, 4, 16
 )
