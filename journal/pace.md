@@ -61,10 +61,24 @@ The first form made the gap the interval times the wait over a threshold. These 
 | 200 | 400 | 695 | 1,106 | 1,845 | 3,394 | 385 | 10 |
 | 167 | 250 | 881 | 1,661 | 2,148 | 4,900 | 500 | 89 |
 
-The cut-off wants the whole 500 ms soon, and calm wants no easing at all. No one threshold gives both. So the gap now grows by up to a quarter with each block for as long as the wait is over 350 µs, and the default is 200 ms.
+The cut-off wants the whole 500 ms soon, and calm wants no easing at all. No one threshold gives both. So the gap now grows by up to a quarter with each block for as long as the wait is over a threshold, and the default is 200 ms.
 
 The third row showed an older fault. A ledger that waited for its archive counted that time as rest, and saved slots. It then read no signal, and its gateways stopped gathering calls. That wait is now charged, if work was waiting at its end.
-That trial also had 84 violations, whose kind was not recorded. An overload of five ledgers with the same build, in which 14,000 calls expired, had none.
+That trial also had 84 violations, whose kind was not recorded. They were most likely those of the next section.
+
+## Whole trials
+
+These had blocks of 200 ms and a threshold of 350 µs, and the build had the first savings in blocks and payloads. **Each misses every target for latency.**
+
+| Seed | Calm median | p99.9 in calm | At the cut-off | While patching | Hung | Refused, expired, stalled | Stolen |
+|---|---|---|---|---|---|---|---|
+| 71 | 999 | 1,998 | Never | 3,213 | 2,598 | 5,762, 2,478, 1,147 | 202 |
+| 72 | 762 | 1,464 | 3,907 | 2,224 | 2,239 | None | 8 |
+| 73 | 743 | 1,456 | 4,283 | 2,098 | 2,410 | None | 21 |
+
+- Calm was slower than with the first form, which suggests that short rushes lengthened the gap. The threshold is now 500 µs. Blocks of 160 ms gained nothing: a median of 805, and a p99.9 of 1,568.
+- At the cut-off the processes, the load and the archive's server took about 26 of the 32 cores even with gaps of 500 ms. Three such gaps are 1.5 s by themselves, so that target needs cheaper calls, and no pace reaches it.
+- Seed 71 had 10 violations, and a short trial with a cut-off of 9,500 calls a second had 27. In each, a worker's call was rolled back as stalled after it had held its pair for under 3 s. No trial without early offers had one.
 
 ## A ledger with few calls
 
