@@ -36,7 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		signers: gauge("ferry_comet_signing_validators",
 			"Those of them that are signing, as far as this node can see."),
 		gap: gauge("ferry_comet_block_gap_seconds",
-			"The time that this node leaves between a busy ledger's blocks. It is over block_ms while cores are short."),
+			"The time that this node leaves between a busy ledger's blocks: over block_ms while cores are short."),
 		decided: seconds("ferry_comet_decide_seconds",
 			"From a block's cut until it was decided, while this node answers."),
 		published: seconds("ferry_comet_publish_seconds",

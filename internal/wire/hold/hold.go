@@ -16,8 +16,8 @@ const (
 	MaxRunBytes = 128 << 10
 	// MaxRun is the same in transactions, and so bounds the work that one bad header wastes.
 	MaxRun = 64
-	// LeastInterval is the shortest in which releases save more wake-ups than they cause. A faster ledger holds nothing,
-	// and so is free to cut later than its slots. See journal/pace.md.
+	// LeastInterval is the shortest in which releases save more wake-ups than they cause. A faster ledger holds
+	// nothing, and so is free to cut later than its slots. See journal/pace.md.
 	LeastInterval = 500 * time.Millisecond
 
 	// The last release before a cut leaves both standbys the time to step in. The one before it does so on busy
