@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/transport/dial"
 )
 
 // Node is safe for concurrent use. Its links have no TLS, so the node belongs on the same machine or private network.
@@ -41,7 +40,7 @@ func Dial(rpcAddress, grpcAddress string) (*Node, error) {
 	if rpcAddress == "" || grpcAddress == "" {
 		return nil, errors.New("a chain's node needs both an rpc and a grpc address")
 	}
-	transport := &http.Transport{DisableCompression: true, DialContext: new(dial.Dialer).DialContext}
+	transport := &http.Transport{DisableCompression: true}
 	client := &http.Client{Transport: boundedTransport{transport}}
 	rpc, err := rpchttp.NewWithClient("http://"+rpcAddress, "/websocket", client)
 	if err != nil {

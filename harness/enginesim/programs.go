@@ -37,7 +37,7 @@ func (w *world) found() {
 	var err error
 	w.layout = netfile.In(".")
 	w.file, err = netfile.Generate(w.layout, netfile.Plan{
-		Name: "simulated", Relays: 1, Hosts: []string{"simulated.invalid"}, BasePort: 2000,
+		Name: "simulated", Relays: 1, Hosts: []string{"192.0.2.1"}, BasePort: 2000,
 		Ledgers: []netfile.LedgerPlan{plan("bank", w.shape.validators, w.shape.emptyBlocks), plan("port", 1, false)},
 	})
 	must(err)

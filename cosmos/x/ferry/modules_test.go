@@ -16,7 +16,8 @@ func TestM1AChainRefusesTheUploadOfAModule(t *testing.T) {
 	f := fixtureOf(t, world)
 	stage := registry.Change{Module: &registry.ModuleChange{Contract: "titles", Stage: &registry.Module{Bytes: 1}}}
 	batch := txn.Batch{
-		Session: ledgertest.NewSession(world.Admin), Sequence: 1, Ops: []txn.Op{{Kind: txn.Admin, Body: stage.Encode()}},
+		Session: ledgertest.NewSession(world.Admin), Sequence: 1,
+		Ops: []txn.Op{{Kind: txn.Admin, Body: stage.Encode()}},
 	}
 	f.want(f.block(f.submit(batch.Sign(txn.Target{Network: world.Network, Ledger: world.Ledger}, world.Admin))), nil)
 	var said string
