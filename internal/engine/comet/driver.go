@@ -118,7 +118,7 @@ func (n *node) advance() error {
 	if err := n.followStart(); err != nil {
 		return err
 	}
-	n.plan.show(n.chain.pacer, n.core.PacedUntil())
+	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {
 		if err := n.perform(effect); err != nil {
@@ -157,6 +157,7 @@ func (n *node) facts() decide.Facts {
 func (n *node) open() error {
 	n.ballot.opened = true
 	n.followPace()
+	n.metrics.gap.Set(n.core.Plan().Gap.Seconds())
 	n.metrics.height.Set(float64(n.chain.height()))
 	if n.chain.last != nil && !n.chain.firstFormat() && !n.tidied {
 		n.tidied = true

@@ -17,13 +17,21 @@ type Ballot struct {
 	BeginsEpoch bool
 	// Parts says that the block may be sent in parts.
 	Parts bool
+	// Ahead is for how many later heights a node that is behind may ask at once.
+	Ahead int64
+	// Polls says that the last block took no step, and that the only chore is to look again at calls that wait.
+	Polls bool
+	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.
+	CoreWait time.Duration
 }
 
 // ballot is all that a node knows about that height.
 type ballot struct {
 	Ballot
 	// The ballot is opened once the last block is attested, and is busy from the first sign that a block is needed.
-	begun, slot, opened, busy time.Time
+	begun, opened, busy time.Time
+	// The budget allows a block from granted on. slot is when this node would cut it, which is later if it eases.
+	granted, slot time.Time
 	// lastCut is LastStamp on the clock of Facts.Now.
 	lastCut time.Time
 	// lastTook is how long after it was expected that block was decided.
@@ -73,16 +81,21 @@ type offer struct {
 // Begin starts a ballot, at a moment at which the ledger's clock reads ledgerNow.
 func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	b := &ballot{
-		Ballot: next, begun: now, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
-		gathered: map[Hash]error{}, skipped: map[Address]bool{},
+		Ballot: next, begun: now, granted: now, slot: now, votes: NewTally(len(next.Turns)),
+		offers: map[int32]*offer{}, gathered: map[Hash]error{}, skipped: map[Address]bool{},
 	}
 	if last := n.ballot; last != nil {
 		b.lastTook = last.overdue(now)
 	}
 	if !next.LastStamp.IsZero() {
 		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)
-		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
-		b.lastCut = now.Add(min(0, next.LastStamp.Sub(ledgerNow)))
+		sinceCut := max(0, ledgerNow.Sub(next.LastStamp))
+		n.planCut(ledgerNow.Add(-sinceCut), next.CoreWait)
+		b.granted, b.slot = now.Add(n.nextSlot.Sub(ledgerNow)), now.Add(n.plan.Cut.Sub(ledgerNow))
+		b.lastCut = now.Add(-sinceCut)
+	}
+	if n.polls++; !next.Polls {
+		n.polls = 0
 	}
 	n.ballot, n.cannotRun = b, false
 }
@@ -160,9 +173,14 @@ func (n *Node) proposer(round int32) Address { return n.ballot.Turns.Proposer(n.
 // expected is when a busy ballot's block should be cut.
 func (b *ballot) expected() time.Time { return later(b.slot, b.busy) }
 
+// overdue counts the wait for the last block's attestation too, if work was waiting at its end. A ledger whose archive
+// is slow would otherwise seem to rest.
 func (b *ballot) overdue(now time.Time) time.Duration {
-	if b.busy.IsZero() {
+	switch {
+	case b.busy.IsZero():
 		return 0
+	case b.busy.Equal(b.opened):
+		return max(0, now.Sub(later(b.slot, b.begun)))
 	}
 	return max(0, now.Sub(b.expected()))
 }
