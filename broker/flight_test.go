@@ -77,7 +77,7 @@ func (s star) tick(calls, size, hubCalls int) {
 		if queue := waiting[0]; len(queue) > 0 {
 			delivery, err := route.DecodeDelivery(queue[0])
 			s.equal(err, nil)
-			txs, steps, bytes = append(txs, queue[0]), steps+delivery.Messages(), bytes+len(queue[0])
+			txs, steps, bytes = append(txs, queue[0]), steps+delivery.Steps(), bytes+len(queue[0])
 			waiting = append(waiting, queue[1:])
 		}
 	}

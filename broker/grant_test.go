@@ -7,6 +7,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func grantIn(block brokertest.Block) (last route.Grant) {
@@ -80,4 +81,16 @@ func TestR30ExpiredCallsShowNoPace(t *testing.T) {
 		f.b.Step()
 	}
 	f.equal(f.backlogs(), []event.Queue{{Passed: 10}})
+}
+
+// A Cosmos chain charges gas for each message, and validators of the last release count a Load too.
+func TestR30ADeliveryCountsItsLoadAmongItsMessagesAndNotItsSteps(t *testing.T) {
+	s := newStar(t, 1, 8000, 8<<20, 0, 0)
+	member := s.members[0]
+	s.grants(3, 1)
+	member.Do(s.callsTo("a", "app", 1, 100)...)
+	s.a.Receive(member)
+	tx, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: member.Name}, s.a.Pending(member)[0])
+	s.equal(err, nil)
+	s.equal([]int{tx.Delivery.Messages(), tx.Delivery.Steps()}, []int{2, 1})
 }

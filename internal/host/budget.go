@@ -93,7 +93,7 @@ func (b *budget) bound(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 		if fate == Taken {
 			batched += tx.Steps()
 			if tx.Delivery != nil {
-				delivered += tx.Delivery.Messages()
+				delivered += tx.Delivery.Steps()
 			}
 		}
 		return fate

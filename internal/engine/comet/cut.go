@@ -60,7 +60,7 @@ func (b *ballot) waitingWork() time.Duration {
 			return 0
 		case b.drafting != nil && b.drafting.taken[tx]:
 		case tx.Delivery != nil:
-			steps += tx.Delivery.Messages()
+			steps += tx.Delivery.Steps()
 		default:
 			steps += tx.Steps()
 		}

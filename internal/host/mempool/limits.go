@@ -42,7 +42,7 @@ func loadOf(tx *txn.Tx) load {
 				l.steps++
 			}
 		}
-		l.steps += tx.Delivery.Messages() + tx.Delivery.RotationBytes()/keyBytes
+		l.steps += tx.Delivery.Steps() + tx.Delivery.RotationBytes()/keyBytes
 	}
 	return l
 }

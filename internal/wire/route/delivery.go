@@ -74,6 +74,8 @@ var builders = sync.Pool{New: func() any { return new(merkle.Builder) }}
 type hashed struct {
 	cursor   Cursor
 	messages int
+	// stepless is 1 if the last of several is a Load.
+	stepless int
 	// rotation is the last message, if that is of kind Rotation.
 	rotation []byte
 }
@@ -112,11 +114,20 @@ func (d *Delivery) CheckChain() error {
 }
 
 // Messages counts the messages of a delivery whose chain holds. They are counted while they are
-// hashed, when the bytes are in the processor's cache.
+// hashed, when the bytes are in the processor's cache. A chain's gas follows it, so it is part of the rules.
 func (d *Delivery) Messages() (count int) {
 	chain, _ := d.hash()
 	for i := range chain {
 		count += chain[i].messages
+	}
+	return count
+}
+
+// Steps is a proposer's estimate of what a block spends on those messages.
+func (d *Delivery) Steps() (count int) {
+	chain, _ := d.hash()
+	for i := range chain {
+		count += chain[i].messages - chain[i].stepless
 	}
 	return count
 }
@@ -153,7 +164,7 @@ func (d *Delivery) hash() ([]hashed, error) {
 			}
 			// Most segments with receipts end in a grant, which takes no step of a block.
 			if d.chain[i].messages > 1 && len(last) > 0 && Kind(last[0]) == Load {
-				d.chain[i].messages--
+				d.chain[i].stepless = 1
 			}
 			cursor = cursor.Next(root)
 			d.chain[i].cursor = cursor
