@@ -69,3 +69,20 @@ The price is that a service whose callers keep sending it runaways gets through 
 are held only by the [shares for slow handlers](slow-handlers.md).
 
 The watchdog passes over a module's run, and counts only its CPU time. On starved cores it would otherwise have named a sound run as stuck, and rested its service.
+
+## On a network
+
+`trade-small` ran for 36 s at up to 3,000 calls a second, with no fault, natively and with `app.wasm` in turn, on 32 cores. In the first pair the machine's host was short of CPU.
+
+| | Native | Module |
+|---|---|---|
+| CPU a call, µs | 3,069, 2,386, 2,295 | 3,508, 2,850, 2,805 |
+| The same from 14 s on | 2,486, 2,026, 1,953 | 3,115, 2,390, 2,347 |
+| p99 latency, ms | 2,811, 2,675, 2,556 | 2,929, 2,894, 2,883 |
+| Memory of all processes, GiB | 27.5 | 37.5 |
+
+The medians are 1.19 apart, so the target of 1.15 is missed. A call has about a dozen runs among its validators, so each costs some 30 µs more, where a warm one costs 10 to 15. My guess is cold caches, since a node runs a module in short
+bursts, and Go's code for it is large. That was not profiled. Deploying on all 172 nodes took about 700 s of CPU, which is not in these figures.
+
+Beside runaways, other calls' p99 rose by 41, 45, 87 and 730 ms in four trials, with eight validators sharing four cores of a machine that had other work. The last was not traced. A block is then 40 ms of work for each validator, and a hop
+that misses its block waits 500 ms for the next.
