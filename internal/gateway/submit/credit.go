@@ -231,7 +231,7 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	// Otherwise the pace may only lag behind a rising rate, until some calls have used much of their time.
 	pressed := flooded || f.line.age(now) > trip+min(patience/2, limits.longWait())
 	if flooded {
-		patience = max(patience/3, timeout/3-trip)
+		patience = max(patience/3, timeout/4-trip)
 	}
 	switch {
 	case f.behind && !f.isSilent(f.heard, now) && pressed:
