@@ -52,7 +52,7 @@ type flow struct {
 	// refused is when a jam last refused a call, and refusedPrompt one that did not lag. hurried is when a call was
 	// last refused for its timeout.
 	refused, refusedPrompt, hurried time.Time
-	// turnedAway counts the calls that were refused so, and fades like the pace.
+	// turnedAway counts the calls that were refused, and fades like the pace.
 	turnedAway float64
 	callers
 }
@@ -160,7 +160,7 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	if overloaded && !f.jammed && r.waiting > max(leastLimit, callsIn(long, best)) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
-	f.behind = late && (stays || f.behind) || f.behind && f.isHurried(now)
+	f.behind = late && (stays || f.behind) || f.behind && (f.isHurried(now) || f.isFlooded(now))
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
@@ -213,6 +213,11 @@ func (f *flow) isSilent(since, now time.Time) bool { return now.Sub(since) > sil
 
 func (f *flow) isHurried(now time.Time) bool { return now.Sub(f.hurried) < 2*f.stay }
 
+func (f *flow) isFlooded(now time.Time) bool {
+	refusing := f.isHurried(now) || now.Sub(f.refused) < f.stay
+	return refusing && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts
+}
+
 // limit returns the most calls that a jam lets be open, or zero if there is none.
 func (f *flow) limit(now time.Time) int {
 	if !f.jammed || f.isSilent(f.moved, now) {
@@ -227,7 +232,7 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
 	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
-	flooded := f.isHurried(now) && f.turnedAway > float64(f.pace.passing(f.stay))/floodParts
+	flooded := f.isFlooded(now)
 	// Otherwise the pace may only lag behind a rising rate, until some calls have used much of their time.
 	pressed := flooded || f.line.age(now) > trip+min(patience/2, limits.longWait())
 	if flooded {
@@ -277,13 +282,14 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 	if spared := f.offer(call.service, f.open, f.pace.passing(f.stay)); spared || limit == 0 || f.open < limit {
 		return 0
 	}
+	f.turnedAway++
 	switch limit {
 	case jam:
 		if f.refused = now; !call.lags {
 			f.refusedPrompt = now
 		}
 	case inTime:
-		f.hurried, f.turnedAway = now, f.turnedAway+1
+		f.hurried = now
 	}
 	return limit
 }
