@@ -18,7 +18,7 @@ When the CPU was offered ten times what it carries, 76,000 calls were saved in t
 - **The proposer enforces the inboxes' allowance, and not the broker.** CometBFT's proposer runs nothing, so a delivery that the broker put off would be stored with every block that tried it.
 
 What went: the limit that was steered in calls with its four cases, the guess at how many calls are on their way, and the limit from one block's speed. What stayed: the test of whether a queue drains, since
-an outage and a flood leave the same queue, and the broker's timing of a peer that states nothing, which is part of rules 6. So the gateway's rule did not shrink. It was 234 lines, and is about 420.
+an outage and a flood leave the same queue, and the broker's timing of a peer that states nothing, which is part of rules 6. So the gateway's rule did not shrink. It was 234 lines, and is about 410.
 
 ## Figures
 
@@ -40,6 +40,27 @@ It signs three times as much now, since a batch of 10,000 calls takes four block
 | Before | 5,963 | 1,399 |
 | Grants, with half of each timeout | 0 and 37 | 1,375 and 1,410 |
 | A third of that wait once calls are refused | 0 | 1,462 |
+| The same in a flood only, with four new seeds, on a later build | 0 in each | 1,307 to 1,349 |
+
+A hub that hung for 20 s had no call refused, with three new seeds.
+
+A worker whose database slows tenfold, with timeouts of 10 s, is a real trade-off. It answers more in longer runs, but its slowest pairs wait three times as long as the middle one.
+
+| A flood's calls are kept to | Executed a second | Expired or stalled after the first 15 s |
+|---|---|---|
+| A third of their timeout | 91 and 73 | 0.7% and 1.0% |
+| A quarter, but a jam's refusals did not count as a flood | 40 and 54 | 0 and 0.3% |
+| **A quarter** | 40, 41 and 40 | 0, 0 and 0 |
+
+A refusal costs an app less than an expiry, so the last won. A third of the calls that were saved in the first 15 s still expire or stall.
+
+## Misses
+
+- **`flood-short`** should end 70% of its lasting rate in its first 10 s, with a p99 excess under 10 s, and refuse nothing afterwards. With a new seed it ended 35%, with 32 s, and refused 1,017 calls afterwards.
+  The load was 23 s late by then, since the hub's gateway lacks the CPU to read and refuse 12,000 calls a second. Cheaper refusals come next.
+- **A hub with links of 50 Mbit/s** now fails no other member's call in a flood, but their p99.9 is 7 s at its onset, where the aim is 3.
+- **A third of `trade-small`, on cores that it saturates,** had 1 to 2% of its cut-off refused, while the p99 excess was 5 to 8 s against timeouts of 10. That was before a pace needed late calls to refuse any.
+  The whole of `trade-small` and `instant-small` have not been run with credit.
 
 ## What I got wrong
 
@@ -48,6 +69,7 @@ It signs three times as much now, since a batch of 10,000 calls takes four block
 - **Expired calls show no pace, so a flow whose calls all expired passed for an outage,** and lost its limit. Any receipt now shows that the peer is there.
 - **The limit on what is signed did nothing at first,** even at 256 calls. Services with no backlog may pass the window, and a flood of small batches never has one.
 - **A pace that remembers 2 s** made a ledger with blocks of 3 s alternate between full and nearly empty ones, and cost it 30% in the model. So did a memory of 10 s for what a block has run.
+- **I shortened the wait after any refusal.** A thin flow on busy cores then went on refusing for half a minute.
 - **The trip followed a slow link's queue upwards,** so that calls were never late. It now rises only while the open calls do not.
 - **A limit that follows the pace chokes a callee that is merely slow.** In the model it fell to 40% of its calls for good. The probe in `ages.go` ends that.
 
