@@ -39,6 +39,8 @@ const (
 	// They are used from when fastBytes arrive in one trip, until it is half that. On a narrow link, which a queue
 	// makes look long, they would only take the share of other connections.
 	fastBytes = 1 << 20
+	// sideBuffer takes all that a side's sender can have on its way.
+	sideBuffer = 4 << 20
 	// SideProcedure is what Server.Admit is asked about a side. It is refunded when the side ends.
 	SideProcedure = "side"
 )
@@ -162,6 +164,7 @@ func (c *conn) dialSide(side int) {
 	}
 	context.AfterFunc(c.ctx, func() { hangUp(socket) })
 	c.awaited.hearUnderTLS(socket)
+	widen(socket)
 	c.mu.Lock()
 	c.sides.sockets[side] = socket
 	body := append(c.sides.token[:], byte(side))
@@ -187,6 +190,7 @@ func (server *Server) serveSide(ctx context.Context, socket net.Conn, j joining)
 	if admission.Refund != nil {
 		defer admission.Refund()
 	}
+	widen(socket)
 	c.mu.Lock()
 	vacant := c.sides.sockets[j.side] == nil
 	if vacant {
@@ -197,6 +201,16 @@ func (server *Server) serveSide(ctx context.Context, socket net.Conn, j joining)
 	c.mu.Unlock()
 	if vacant && !wait(ctx, c.ctx.Done(), nil) {
 		c.fail(errors.New("a side connection was closed"))
+	}
+}
+
+// widen spares a side the kernel's tuning, which follows what is read. The sides are read by turns, so the one with the
+// smallest buffer would keep all the others' from growing. See journal/cold-sides.md.
+func widen(socket net.Conn) {
+	if secure, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		if tuned, ok := secure.NetConn().(interface{ Widen(bytes int) }); ok {
+			tuned.Widen(sideBuffer)
+		}
 	}
 }
 

@@ -166,3 +166,10 @@ func (c *dozingConn) Write(data []byte) (int, error) {
 	}
 	return c.Conn.Write(data)
 }
+
+// Widen is that of the tuned connection, where the system has one.
+func (c *dozingConn) Widen(bytes int) {
+	if tuned, is := c.Conn.(interface{ Widen(bytes int) }); is {
+		tuned.Widen(bytes)
+	}
+}

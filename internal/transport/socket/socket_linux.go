@@ -26,3 +26,13 @@ func LimitUnsent(tuned net.Conn, bytes int) {
 		})
 	}
 }
+
+// Widen gives the connection a receive buffer for so many bytes. It is for one that nothing is reading yet.
+// The kernel makes room for a low-water mark, and keeps it. SO_RCVBUF is capped far lower, and would end its tuning.
+func (c *gatheringConn) Widen(bytes int) {
+	if quiet, is := c.Conn.(*quietConn); is {
+		setLowWater := LowWaterOf(quiet.Conn)
+		setLowWater(bytes)
+		setLowWater(1)
+	}
+}
