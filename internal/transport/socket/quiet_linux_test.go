@@ -59,3 +59,22 @@ func TestAMessageAllocatesNothing(t *testing.T) {
 		t.Errorf("%q arrived, after %v allocations", got, allocations)
 	}
 }
+
+func TestAWidenedConnectionKeepsItsBufferAndWakesForOneByte(t *testing.T) {
+	const bytes = 2 << 20
+	from, to := connect(t)
+	to.(*gatheringConn).Widen(bytes)
+	_ = to.(*gatheringConn).Conn.(*quietConn).socket.Control(func(fd uintptr) {
+		buffer, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		lowWater, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
+		if buffer < bytes || lowWater != 1 {
+			t.Fatalf("its buffer is %d bytes, and its low-water mark %d", buffer, lowWater)
+		}
+	})
+	if _, err := from.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := to.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+}
