@@ -20,6 +20,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [parents-and-verdicts](parents-and-verdicts.md): a call's parent, and the destination's proofs.
 - [versions](versions.md): the rules' version in ledger state.
 - [modules](modules.md): contracts as metered WebAssembly.
+- [breaking-modules](breaking-modules.md): what a tester tried on them, and why a function pays for its variables times its branches.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
 - [one-digest](one-digest.md): where a payload is hashed and copied, and why one digest was not built.

@@ -9,6 +9,8 @@ type instruction struct {
 	raw []byte
 	// index is its first immediate, and offset is that of a load or store.
 	index, offset uint32
+	// carried counts the parameters of a block, loop or if.
+	carried uint8
 }
 
 func (in instruction) isLoad() bool  { return in.op >= opFirstLoad && in.op < opFirstStore }
@@ -58,9 +60,9 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 		case op == opF64Const:
 			r.take(8)
 		case op == opGlobalGet || op == opGlobalSet:
-			r.index(m.globals, "global")
+			in.index = r.index(m.globals, "global")
 		case op == opBlock || op == opLoop || op == opIf:
-			m.readBlockType(r)
+			in.carried = m.readBlockType(r)
 			if labels++; labels > mostNesting {
 				r.fail("its blocks are nested over %d deep", mostNesting)
 			}
@@ -69,7 +71,8 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 		case op == opBr || op == opBrIf:
 			in.index = r.index(labels, "label")
 		case op == opBrTable:
-			for range r.upTo(uint32(len(r.rest)), "labels in a table") + 1 {
+			in.index = r.upTo(uint32(len(r.rest)), "labels in a table")
+			for range in.index + 1 {
 				r.index(labels, "label")
 			}
 		case op == opReturn:
@@ -95,7 +98,7 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 	return into
 }
 
-func (m *module) readBlockType(r *reader) {
+func (m *module) readBlockType(r *reader) (parameters uint8) {
 	switch {
 	case len(r.rest) > 0 && r.rest[0] == typeEmpty:
 		r.byte()
@@ -104,8 +107,11 @@ func (m *module) readBlockType(r *reader) {
 	default:
 		if kind := r.signed(33); kind < 0 || kind >= int64(len(m.types)) {
 			r.fail("there is no type %d", kind)
+		} else {
+			parameters = uint8(len(m.types[kind].parameters))
 		}
 	}
+	return parameters
 }
 
 func readPrefixed(r *reader) uint32 {

@@ -25,6 +25,7 @@ type writer struct {
 	out          code
 	// first is the index of the first of ownLocals.
 	first uint32
+	shape shape
 }
 
 // function returns a rewritten body, which is valid until the next.
@@ -37,7 +38,13 @@ func (m *module) function(r *reader, s signature) code {
 		locals, w.out = locals+count, w.out.u32(count).op(r.valueType())
 	}
 	w.first, w.instructions = locals, m.decode(r, int(locals), w.instructions[:0])
-	if *r.err == nil {
+	if *r.err != nil {
+		return w.out
+	}
+	if w.shape = shapeOf(w.instructions); w.shape.copies() > mostCopies {
+		r.fail("it has %d variables at %d branches and calls, and the limit on their product is %d",
+			w.shape.variables, w.shape.joins, mostCopies)
+	} else {
 		thread(w.instructions)
 		w.out = w.out.op(ownLocals...)
 		w.body(s)
@@ -47,11 +54,11 @@ func (m *module) function(r *reader, s signature) code {
 
 func (w *writer) body(s signature) {
 	fuel, depth := w.first+localFuel, w.own(globalDepth)
-	frame := 1 + (int64(w.first)+int64(len(w.instructions)))/sizePerDepth
+	frame := 1 + (int64(w.first)+int64(len(w.instructions))+w.shape.copies()/copiesPerSize)/sizePerDepth
 	// Only calls and loops can repeat anything, so a small function that has neither needs no check.
 	checked := frame > 1 || slices.ContainsFunc(w.instructions, instruction.calls)
 
-	w.out = w.out.global(w.own(globalFuel)).i64(int64(w.first/localsPerFuel) + priceOfRun(w.instructions)).
+	w.out = w.out.global(w.own(globalFuel)).i64(int64(w.first/localsPerFuel) + w.shape.priceOfRun(w.instructions)).
 		op(opI64Sub).set(fuel)
 	if checked {
 		w.out = w.out.global(depth).i64(frame).op(opI64Sub).tee(w.first + localI64).setGlobal(depth).
@@ -65,7 +72,7 @@ func (w *writer) body(s signature) {
 		if !in.endsRun() {
 			continue
 		}
-		if price := priceOfRun(w.instructions[i+1:]); price > 0 {
+		if price := w.shape.priceOfRun(w.instructions[i+1:]); price > 0 {
 			w.out = w.out.get(fuel).i64(price).op(opI64Sub).set(fuel)
 		}
 		if in.op == opLoop {

@@ -156,7 +156,7 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 		endings["out of bounds memory access"] == 0 {
 		t.Errorf("the generator no longer makes runs that end in each way: %v", endings)
 	}
-	if fuel.Sum32() != 0xc061616f {
+	if fuel.Sum32() != 0xb82323a7 {
 		t.Errorf("the fuel, stack or marks of these runs have the checksum %#x. They are part of the rules, "+
 			"so a change needs a new version of those, as docs/upgrades.md describes", fuel.Sum32())
 	}

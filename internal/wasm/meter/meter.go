@@ -73,6 +73,7 @@ const (
 	mostLocals        = 4096
 	mostNesting       = 16_384
 	mostFunctionBytes = 1 << 20
+	mostCopies        = 1_000_000
 )
 
 const header = "\x00asm\x01\x00\x00\x00"

@@ -13,6 +13,11 @@ const (
 	pricePage = 16_384
 	// A function's frame costs 1 fuel for so many locals, and 1 more of Depth for so many locals and instructions.
 	localsPerFuel, sizePerDepth = 4, 1024
+	// So many of its copies count as one instruction there. A place of Depth then takes 16 KiB of the compiled code's
+	// stack at most, and wazero has 26 KB for each.
+	copiesPerSize = 2
+	// A join costs 1 more fuel for so many variables.
+	variablesPerFuel = 32
 )
 
 // SliceFuel is the most that a module burns between two returns to the Go runtime, which cannot preempt it.
@@ -20,7 +25,7 @@ const SliceFuel = 500_000
 
 func (in instruction) price() int64 {
 	switch op := in.op; {
-	case op == opNop || op == opBlock || op == opLoop || op == opEnd || op == opElse:
+	case op == opNop || op == opBlock || op == opEnd || op == opElse:
 		return 0
 	case in.calls():
 		return priceCall
@@ -35,9 +40,12 @@ func (in instruction) price() int64 {
 }
 
 // priceOfRun is that of the instructions up to the first that ends a run.
-func priceOfRun(instructions []instruction) (price int64) {
+func (s shape) priceOfRun(instructions []instruction) (price int64) {
 	for _, in := range instructions {
-		if price += in.price(); in.endsRun() {
+		if price += in.price(); in.joins() {
+			price += s.variables / variablesPerFuel
+		}
+		if in.endsRun() {
 			break
 		}
 	}
