@@ -69,6 +69,9 @@ type Node struct {
 	strain time.Duration
 	// nextSlot is on the ledger's clock.
 	nextSlot time.Time
+	plan     Plan
+	// polls counts the ballots in a row that have had Polls.
+	polls int
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
 	ballot  *ballot
 	machine *machine
@@ -84,6 +87,8 @@ type Node struct {
 	remembered bool
 	proof      Proof
 	asked      request
+	// askedAhead is the last height that was asked for before its ballot.
+	askedAhead int64
 	told       told
 
 	// The rest is of the last call of Next.
@@ -185,6 +190,7 @@ func (n *Node) follow() {
 		n.steer()
 	}
 	n.repair()
+	n.askAhead()
 }
 
 func (n *Node) setAnswering(level bool) {
