@@ -65,7 +65,8 @@ func TestM1AFunctionWithManyVariablesAndManyBranchesIsRefused(t *testing.T) {
 func TestM3FuelGrowsWithWhatARoundOfALoopDoes(t *testing.T) {
 	const rounds = 1000
 	again := func(label int) string {
-		return fmt.Sprint(" local.get 0 i32.const 1 i32.add local.tee 0 i32.const ", rounds+1, " i32.ne br_if ", label, " ")
+		return fmt.Sprintf(" local.get 0 i32.const 1 i32.add local.tee 0 i32.const %d i32.ne br_if %d ", rounds+1,
+			label)
 	}
 	for _, c := range []struct {
 		name, body string
