@@ -98,5 +98,5 @@ func TestM3ARunThatOnlyMissesTheCacheEndsSoon(t *testing.T) {
 	if took := time.Since(began); took > 25*time.Millisecond { // Four runaways have 100 ms between them.
 		wrong = fmt.Errorf("one run took %v", took)
 	}
-	openbug.Shows(t, "A module that is written to be slow can be, within its limits.", wrong)
+	openbug.Shows(t, "A module that is written to be slow can be, within its limits", wrong)
 }
