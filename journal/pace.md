@@ -80,6 +80,17 @@ These had blocks of 200 ms and a threshold of 350 µs, and the build had the fir
 - At the cut-off the processes, the load and the archive's server took about 26 of the 32 cores even with gaps of 500 ms. Three such gaps are 1.5 s by themselves, so that target needs cheaper calls, and no pace reaches it.
 - Seed 71 had 10 violations, and a short trial with a cut-off of 9,500 calls a second had 27. In each, a worker's call was rolled back as stalled after it had held its pair for under 3 s. No trial without early offers had one.
 
+These trials of 46 s followed, once early offers no longer widened a worker's margin, and with further savings. None had a violation.
+
+| Threshold, µs | Cut-off, calls/s | Calm median | Calm p99.9 | Hung p99.9 | Cut-off p99.9 | Refused, expired, stalled | Stolen |
+|---|---|---|---|---|---|---|---|
+| 350 | 6,000 | 953 | 1,813 | 2,134 | Never | 729, 0, 0 | 9 |
+| 500 | 6,000 | 686 | 1,106 | 2,024 | 2,525 | None | 9 |
+| 500 | 9,500 | 677 | 1,149 | 2,016 | Never | 8,387, 783, 197 | 8 |
+| 500 | 9,500 | 655 | 1,093 | 2,019 | Never | 3,970, 0, 0 | 3 |
+
+The first trial on a fresh machine was the worst in each of four series, for a reason that was not traced. The first row is such a trial, so it overstates what the threshold gains. So are seed 71, and the one row in each earlier table whose cut-off was "never".
+
 ## A ledger with few calls
 
 It makes a block only for work, so the pace costs it nothing, with one exception. A call that stays held caused a block in every interval, which would now be five a second for as long as a pair is stalled.
