@@ -122,6 +122,8 @@ type Block struct {
 	freezes   []route.Freeze
 	// moved has the peers whose Receiver the block has changed.
 	moved []string
+	// toldOfDocuments means that the block has its notice of that kind.
+	toldOfDocuments bool
 	// rehearsal means that the block has no time, and is never made.
 	rehearsal bool
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
@@ -263,6 +265,8 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 			result = b.complete(op)
 		case txn.Invoke:
 			result = b.invoke(op)
+		case txn.Document:
+			result = b.takeDocument(op)
 		case txn.Admin:
 			result = b.administer(batch.Session.Signer, op.Body)
 		}

@@ -17,6 +17,8 @@ type callRecord struct {
 	cancelSent, long, leg bool
 	// placed says that a long call was given a place, as none was under rules 5.
 	placed bool
+	// attached says that it has documents.
+	attached bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64
 	// parent is as in event.Outcome, or else has a token: see splitOrigin.
@@ -40,11 +42,13 @@ const (
 	packedBits = iota
 )
 
-// These are added to the size of a long call, of one that is a leg, and of one that is placed.
+// These are added to the size of a long call, of one that is a leg, of one that is placed, and of one
+// that has documents.
 const (
-	longBit   = 4 * limit.PayloadBytes
-	legBit    = 2 * longBit
-	placedBit = 2 * legBit
+	longBit     = 4 * limit.PayloadBytes
+	legBit      = 2 * longBit
+	placedBit   = 2 * legBit
+	attachedBit = 2 * placedBit
 )
 
 // storedCall is for decodeCall. It is nil for a call that is done, unless that settled under rules version 1.
@@ -75,7 +79,8 @@ func decodeCall(stored []byte) callRecord {
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
 	c.deadlineMs, c.position, c.followed = c.savedMs+r.Int(), position, len(rest) > 0
 	c.long, c.leg, c.placed = c.size&longBit != 0, c.size&legBit != 0, c.size&placedBit != 0
-	c.size &^= longBit | legBit | placedBit
+	c.attached = c.size&attachedBit != 0
+	c.size &^= longBit | legBit | placedBit | attachedBit
 	// Under rules version 1 this number was cancelSentBit alone.
 	packed := r.Uint()
 	c.ahead, c.cancelSent = packed>>packedBits, packed&cancelSentBit != 0
@@ -110,6 +115,9 @@ func (c *callRecord) append(out []byte) []byte {
 	}
 	if c.placed {
 		size |= placedBit
+	}
+	if c.attached {
+		size |= attachedBit
 	}
 	out = codec.AppendUints(out, size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits

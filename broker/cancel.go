@@ -8,7 +8,7 @@ import (
 // A pair's outbox may wait for the very receipt that a cancel would bring. So a cancel waits among the answers, in an
 // outbox of the route's own. Only its own call holds it back, since the peer freezes a source that cancels first (R4).
 
-// cancelsPair owns that outbox.
+// cancelsPair owns that outbox, in which the releases of documents wait too.
 var cancelsPair = route.Pair{Lane: 2}
 
 // outboxOfCancel returns the pair in whose outbox a cancel is to wait, or nil if it is to be sealed with its call.

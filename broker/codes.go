@@ -52,6 +52,10 @@ func sendError(refusal event.Result) error {
 		return errors.New(codeUnsupported)
 	case refusal.RetryAfter > 0:
 		return fmt.Errorf("%w: %s", contract.ErrNotReady, codeWindowFull)
+	case refusal.Code == event.NotFound:
+		return contract.ErrNoDocument
+	case refusal.Code == event.Erased:
+		return contract.ErrErased
 	case refusal.Code == event.UnknownPeer:
 		return errors.New(codeUnknownPeer)
 	case refusal.Code == event.PeerClosed:

@@ -3,6 +3,7 @@ package broker
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -70,6 +71,7 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 		if part.Peer, part.Lane, part.Body = leg.To, leg.Lane, body.Encode(); i > 0 {
 			part.After = ""
 		}
+		part.Attachments = document.ListsOf(op.Attachments.At(i))
 		t.pair, _ = b.findPair(true, leg.To.Ledger, d.Pair(i))
 		reserved, refusal := h.reserve(&part, t)
 		if refusal.Code.Refusal() {
@@ -84,13 +86,13 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 		}
 		h.sends[before+i].parent = h.sends[before].parent
 	}
-	call.Payload, call.Deal = nil, d.Manifest.Deal()
+	call.Payload, call.Attachments, call.Deal = nil, nil, d.Manifest.Deal()
 	return call, event.Result{}
 }
 
 // proposer returns the handler that runs for an app's deal. A contract that vets its calls, and knows of no deals,
 // would otherwise have all but one of the legs pass it by. One that knows of no terms would lend them its name.
-func (s *service) proposer(body []byte) func(contract.Context, contract.Call) error {
+func (s *service) proposer(body []byte, attached document.Lists) func(contract.Context, contract.Call) error {
 	if s.handlers.Propose == nil && s.handlers.Send == nil {
 		return nil
 	}
@@ -102,6 +104,9 @@ func (s *service) proposer(body []byte) func(contract.Context, contract.Call) er
 			return errNoTerms
 		}
 		call.Deal.Legs, _ = txn.DecodeLegs(append([]byte(nil), body...))
+		for i := range call.Deal.Legs {
+			call.Deal.Legs[i].Attachments = attached.At(i).Attachments()
+		}
 		return s.handlers.Propose(ctx, call)
 	}
 }

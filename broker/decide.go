@@ -7,6 +7,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -20,6 +21,8 @@ type ruling struct {
 	// leg is set for one that reached its service. prepared tells one that is Pending from one that was deferred.
 	leg      *route.LegBody
 	prepared bool
+	// attachments are the result's.
+	attachments document.Refs
 }
 
 // decide writes the one verdict for the pair's next index, or holds the pair (R3). See journal/who-decides.md.
@@ -46,7 +49,11 @@ func (b *Block) decide(p *pair) bool {
 		ruled.reason = contract.Stalled
 	}
 
-	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason}
+	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason, ResultAttachments: ruled.attachments}
+	parcel := b.lendForResult(p, call.Index, ruled.attachments)
+	if call.Parcel != nil {
+		verdict.Attachments = b.verdictDocuments(p, call.Index, ruled.reason)
+	}
 	if service.isWorker() {
 		// A proof of the verdict would otherwise show the worker what a barred caller sent.
 		if verdict.Result = ruled.result; service.admits(p) {
@@ -76,6 +83,7 @@ func (b *Block) decide(p *pair) bool {
 	b.emit(&outgoing{
 		p, route.Message{
 			Kind: route.Receipt, Pair: p.name, Index: call.Index, Reason: ruled.reason, Body: ruled.result,
+			Parcel: parcel,
 		}, uint64(len(call.Body)),
 	})
 	p.usage.resultBytes += uint64(len(ruled.result))
@@ -116,6 +124,13 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 		return ruling{reason: contract.UnknownService}
 	case !service.admits(p):
 		return ruling{reason: contract.NotAllowed}
+	}
+	if call.Parcel != nil {
+		if ruled, stops := b.ruleOnDocuments(p, call.Index); stops {
+			return ruled
+		}
+	}
+	switch {
 	case call.Leg:
 		return b.ruleOnLeg(p, call, service, m)
 	case service.isWorker():
@@ -140,10 +155,12 @@ func (b *Block) execute(
 		result, err = handler(h, contract.Call{
 			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
 			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p), Long: call.Long,
+			Attachments: call.Documents().Attachments(),
 		})
-		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
+		size := uint64(len(result)) + parcelBytes(h.attachments)
+		if limit := p.routes.peer.Send.PayloadBytes; err == nil && size > limit {
 			unfit = true
-			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, len(result), limit)
+			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, size, limit)
 		}
 		if err == nil && h.wouldStrand(call) {
 			unfit = true
@@ -156,7 +173,7 @@ func (b *Block) execute(
 		return ruling{reason: contract.Pending}
 	case failed == nil:
 		h.noteResult(result)
-		return ruling{result: b.arena.clone(result)}
+		return ruling{result: b.arena.clone(result), attachments: h.attachments}
 	case failed.notReady:
 		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}
 	case failed.panicked || unfit:

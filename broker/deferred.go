@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -209,6 +210,8 @@ type ending struct {
 	index  uint64
 	reason contract.Reason
 	result []byte
+	// attachments go with the result.
+	attachments document.Refs
 	// waived says that an admin has given up the handler that should have run.
 	waived bool
 }
@@ -228,6 +231,8 @@ func (b *Block) endDeferred(e *ending) {
 	})
 
 	verdict := event.Verdict{Place: p.place(e.index), Reason: e.reason, WasPending: true}
+	parcel := b.lendForResult(p, e.index, e.attachments)
+	verdict.Attachments, verdict.ResultAttachments = b.closeUse(p, e.index).refs, e.attachments
 	var payload []byte
 	if d.isLeg() {
 		verdict.Deal = d.deal[:]
@@ -243,6 +248,7 @@ func (b *Block) endDeferred(e *ending) {
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	message := route.Message{Kind: route.Ending, Pair: p.name, Index: e.index, Reason: e.reason, Body: e.result}
+	message.Parcel = parcel
 	b.emit(&outgoing{pair: p, message: message})
 	p.routes.inbound.resultBytes += uint64(len(e.result))
 	b.produced += len(e.result)
@@ -274,6 +280,10 @@ func (b *Block) mayEnd(e *ending) (refusal event.Result) {
 	case r.owesResults():
 		refusal = refuse(event.Full, "%s has yet to ack a full window of results", r.peer.Name)
 		refusal.RetryAfter = b.retryAfter()
+	case e.attachments != nil && (l != nil || e.reason != contract.Executed):
+		return refuse(event.Declined, "only the result of an executed call has attachments, and a leg has no result")
+	case e.attachments != nil:
+		return b.refuseResult(e.pair, e.result, e.attachments)
 	}
 	return refusal
 }
@@ -303,6 +313,7 @@ func (b *Block) complete(op *txn.Op) event.Result {
 	if e == nil {
 		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	}
+	e.attachments = op.Attachments.At(0)
 	if refusal := b.mayEnd(e); refusal.Code.Refusal() {
 		return refusal
 	}
@@ -330,10 +341,15 @@ func (h *handlerContext) Complete(completion contract.Completion) error {
 	if len(h.sends)+len(h.endings) >= MaxSends {
 		return errors.New(codeTooManySends)
 	}
+	attachments, err := h.refsOf(completion.Attachments)
+	if err != nil {
+		return err
+	}
 	b, refusal := h.block, event.Result{Code: event.TooLate}
 	var e *ending
 	h.inBrokerDo(func() {
 		if e = b.endingOf(h.service, &completion); e != nil && completion.To == b.ownPair(h.service).To {
+			e.attachments = attachments
 			refusal = b.mayEnd(e)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -41,10 +42,10 @@ type intake struct {
 
 // arrival is a message of one of the block's deliveries.
 type arrival struct {
-	pair       *pair
-	index      uint64
-	deadlineMs int64
-	body       []byte
+	pair         *pair
+	index        uint64
+	deadlineMs   int64
+	body, parcel []byte
 	// call is the record of the call that a receipt answers, which cannot change once that has arrived.
 	call []byte
 	// next is the position of the pair's next arrival.
@@ -57,7 +58,7 @@ type arrival struct {
 func (a *arrival) message() route.Message {
 	return route.Message{
 		Kind: a.kind, Pair: a.pair.name, Index: a.index, DeadlineMs: a.deadlineMs, Reason: a.reason, Body: a.body,
-		Long: a.long, Leg: a.leg,
+		Long: a.long, Leg: a.leg, Parcel: a.parcel,
 	}
 }
 
@@ -206,6 +207,9 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 		if err := reader.Err(); err != nil {
 			return err
 		}
+		if (m.Parcel != nil || m.Kind == route.Release) && !b.settings.hasDocuments() {
+			return codec.ErrMalformed
+		}
 		var err error
 		switch m.Kind {
 		case route.Rotation:
@@ -216,11 +220,11 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 			err = b.vetBacklog(m.Body)
 		case route.Load:
 			err = b.vetLoad(m.Body)
-		case route.Call, route.Receipt, route.Cancel, route.Ending, route.Word:
+		case route.Call, route.Receipt, route.Cancel, route.Ending, route.Word, route.Release:
 			p = b.wishPair(p, m.Kind == route.Receipt || m.Kind == route.Ending, r.peer.Name, m.Pair)
 			b.arrivals = append(b.arrivals, arrival{
 				pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body,
-				long: m.Long, leg: m.Leg,
+				long: m.Long, leg: m.Leg, parcel: m.Parcel,
 			})
 		}
 		if err != nil {
@@ -251,7 +255,9 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	case message.kind == route.Word:
 		_, err := route.DecodeDealWord(message.body, b.settings.features())
 		return err
-	case countedBytes(message.body, message.leg, b.settings.features()) > terms.PayloadBytes:
+	case message.kind == route.Release: // One for no loan has no effect.
+	case countedBytes(message.body, message.leg, b.settings.features())+route.ParcelBytes(message.parcel) >
+		terms.PayloadBytes:
 		problem, kind = "is over the size in the terms", errTerms
 	case message.kind == route.Ending: // One for a call that is not pending has no effect.
 	case message.kind == route.Cancel:
@@ -328,6 +334,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		r.tookEnding = true
 		b.takeWord(r, message.body)
 		return
+	case route.Release:
+		b.takeRelease(r, document.Ticket(message.body))
+		return
 	case route.Call:
 		// A leg whose deadline is cut short no longer matches its manifest, and fails (D2).
 		message.deadlineMs = min(message.deadlineMs, b.clockMs+farthestDeadline.Milliseconds())
@@ -336,6 +345,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		}
 		r.undecided++
 		r.noteOpen(p.window())
+		if message.parcel != nil {
+			b.wantForCall(message)
+		}
 	case route.Receipt:
 		message.call = b.storedCall(p, message.index)
 		call, windows := decodeCall(message.call), b.windows(p)
@@ -351,6 +363,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			b.takeLegsEnd(message)
 			message.reason = contract.Pending
 		}
+		b.wantForResult(message)
 		b.wakeWaitlist(r)
 		for _, window := range windows {
 			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}

@@ -25,10 +25,11 @@ func decodeOutgoing(item []byte) outgoing {
 	return o
 }
 
-// size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body.
+// size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body and parcel.
 func (o *outgoing) size() uint64 {
 	const fixed = route.MaxMessageOverhead - 2*limit.NameBytes
-	return uint64(fixed + len(o.message.Pair.From) + len(o.message.Pair.To) + len(o.message.Body))
+	return uint64(fixed+len(o.message.Pair.From)+len(o.message.Pair.To)+len(o.message.Body)) +
+		route.ParcelBytes(o.message.Parcel)
 }
 
 // draft is the segments that a route would cut if it took all of the block's messages. Each message is encoded
@@ -142,6 +143,8 @@ func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
 			mustDecode("segment", body.Err())
 			if o.message.Kind == route.Word {
 				o.pair, words = words[0], words[1:]
+			} else if o.message.Kind == route.Release {
+				o.pair = b.pair(r, false, cancelsPair)
 			} else {
 				o.pair = b.pair(r, o.message.Kind == route.Call || o.message.Kind == route.Cancel, o.message.Pair)
 			}

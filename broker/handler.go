@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -58,6 +59,8 @@ type handlerContext struct {
 	sends   []send
 	endings []*ending
 	timers  []timer
+	// attachments are those of an Execute's result.
+	attachments document.Refs
 	// sentBytes leaves out the app's own call, which its transaction has paid for.
 	sentBytes int
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
@@ -93,7 +96,7 @@ func (b *Block) open(service string, queued bool) *handlerContext {
 func (h *handlerContext) begin() {
 	h.logsFrom, h.keysFrom = len(h.block.events.Logs), h.block.brokerKeys
 	h.writes, h.sends, h.written, h.sentBytes = h.writes[:0], h.sends[:0], 0, 0
-	h.latest, h.endings, h.timers, h.insistence = nil, nil, nil, insistence{}
+	h.latest, h.endings, h.timers, h.attachments, h.insistence = nil, nil, nil, nil, insistence{}
 }
 
 // openAside is open for an Abandon, an Invoke or a Timer.
@@ -304,6 +307,9 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	b := h.block
 	if op.PayloadBytes() > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
+	}
+	if err := h.attachTo(&op, &request); err != nil {
+		return contract.Call{}, err
 	}
 	if op.Validate() != nil {
 		return contract.Call{}, errors.New(codeInvalidRequest)

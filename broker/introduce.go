@@ -24,7 +24,7 @@ const firstFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | 
 // features are what the ledger reads. A later one must wait for the rules that bring it.
 func (s *settings) features() route.Features {
 	if s.versions.Rules >= txn.DealTermsRules {
-		return firstFeatures | route.ReadsFullLegs | route.ReadsDealTerms
+		return firstFeatures | route.ReadsFullLegs | route.ReadsDealTerms | route.ReadsDocuments
 	}
 	return firstFeatures | route.ReadsFullLegs
 }

@@ -245,7 +245,7 @@ func (b *Block) wakeLeg(p *pair, index uint64, d *deferred) {
 	switch {
 	case !l.open():
 		if failed := b.finishLeg(p, index, l, d.spared); failed == nil || failed == skipped {
-			b.endDeferred(&ending{p, index, l.verdict, l.explanation(), failed == skipped})
+			b.endDeferred(&ending{p, index, l.verdict, l.explanation(), nil, failed == skipped})
 			// Two take one turn, so these may have half of a block. With less, a full ledger would prepare more legs
 			// than it ends.
 			b.schedule().legsEnded++
@@ -307,7 +307,9 @@ func (b *Block) runForLeg(
 	call := contract.Call{
 		Pair: b.addresses(p), Index: index, Deadline: time.UnixMilli(b.inBlockTime(l.DeadlineMs)).UTC(), Long: true,
 	}
+	u, _ := b.use(p, index)
 	return h.runOwed(p, func() error {
+		call.Attachments = u.refs.Attachments()
 		call.Payload, call.Deal = h.lend(payload), l.Deal()
 		return handler(h, call)
 	})

@@ -20,10 +20,11 @@ func countedBytes(body []byte, leg bool, reads route.Features) uint64 {
 // refuseSize returns the refusal of a call that is too large for the peer, if it is.
 func (r *peerRoutes) refuseSize(op *txn.Op, reads route.Features) event.Result {
 	terms := &r.peer.Send
-	size, most := countedBytes(op.Body, op.Deal, reads), terms.PayloadBytes
+	parcel := parcelBytes(op.Attachments.At(0))
+	size, most := countedBytes(op.Body, op.Deal, reads)+parcel, terms.PayloadBytes
 	if size <= most {
 		// Any terms have room there for a whole payload, but the tightest have none for a manifest beside it.
-		size, most = uint64(len(op.Body)), min(terms.PairBytes, terms.SegmentBytes-route.MaxMessageOverhead)
+		size, most = uint64(len(op.Body))+parcel, min(terms.PairBytes, terms.SegmentBytes-route.MaxMessageOverhead)
 	}
 	if size <= most {
 		return event.Result{}

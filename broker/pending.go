@@ -89,6 +89,7 @@ func (b *Block) takeEnding(message *arrival) {
 		b.takeLegsEnd(message)
 	case c.reason == contract.Pending:
 		c.reason, c.result = message.reason, message.body
+		b.wantForResult(message)
 		b.countEnded(p)
 		b.queueLate(p, index, &c)
 	}
@@ -189,6 +190,10 @@ func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.Cal
 	}
 	status := v.savedStatus(p, index, &c.call)
 	status.Deal = shown
+	if shown != nil {
+		lists, _ := v.outcomeDocuments(p, index, &v.deal(c.deal).Deal)
+		status.Attachments = event.ShowAttachments(lists, shown)
+	}
 	if status.Pending = c.reason == contract.Pending; !status.Pending {
 		status.Stage, status.Result = ferryv1.Stage_STAGE_DECIDED, c.result
 		setVerdict(status, c.reason)

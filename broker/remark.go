@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -16,11 +17,15 @@ type remark struct {
 	doom       contract.Reason
 	hiddenFrom uint64
 	// A worker's vote counts only in the round that it was cast in.
-	voted  bool
-	answer txn.Answer
-	round  uint64
-	result []byte
+	voted       bool
+	answer      txn.Answer
+	round       uint64
+	result      []byte
+	attachments document.Refs
 }
+
+// attachedAnswer stands for Accepts in a remark that has attachments, which come next.
+const attachedAnswer = 0x40
 
 func (m *remark) accepts() bool { return m.answer != txn.Refuses && m.answer != txn.Passes }
 
@@ -53,7 +58,10 @@ func (s *state) remark(p *pair, index uint64) remark {
 		m.hiddenFrom = r.Uint()
 	}
 	m.waived, m.voted = r.Bool(), r.Bool()
-	m.answer, m.round, m.result = txn.ReadAnswer(&r), r.Uint(), r.Rest()
+	if m.answer = txn.Answer(r.Byte()); m.answer == attachedAnswer {
+		m.answer, m.attachments = txn.Accepts, document.ReadRefs(&r)
+	}
+	m.round, m.result = r.Uint(), r.Rest()
 	mustDecode("remark", r.Done())
 	m.voted = m.voted && m.round == s.round(p)
 	return m
@@ -68,6 +76,11 @@ func (b *Block) setRemark(p *pair, index uint64, m remark) {
 	if m.doom != contract.Executed {
 		out = codec.AppendUints(out, m.hiddenFrom)
 	}
-	out = codec.AppendUints(codec.AppendBool(codec.AppendBool(out, m.waived), m.voted), uint64(m.answer), m.round)
+	if out = codec.AppendBool(codec.AppendBool(out, m.waived), m.voted); m.attachments != nil {
+		out = m.attachments.Append(append(out, attachedAnswer))
+	} else {
+		out = append(out, byte(m.answer))
+	}
+	out = codec.AppendUints(out, m.round)
 	b.set(b.keys.numbered(tagRemark, p.id, index), append(out, m.result...))
 }

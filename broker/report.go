@@ -21,10 +21,13 @@ func (b *Block) takeReport(op *txn.Op) event.Result {
 	return event.Result{Code: event.Done}
 }
 
-// Reports lists the services whose last report names a trouble, or whose timers fail.
+// Reports lists the services whose last report names a trouble, whose timers fail, or that lack a result's
+// document.
 func (v *View) Reports() (reports []*ledgerv1.ServiceReport) {
+	documents := v.documentTroubles()
 	for _, service := range v.settings.Services {
-		if text := v.timerTrouble(service.Name) + string(v.reader.Get(v.keys.report(service.Name))); text != "" {
+		text := v.timerTrouble(service.Name) + documents[service.Name]
+		if text += string(v.reader.Get(v.keys.report(service.Name))); text != "" {
 			reports = append(reports, &ledgerv1.ServiceReport{Service: service.Name, Troubles: text})
 		}
 	}

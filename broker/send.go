@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
@@ -29,7 +30,8 @@ type send struct {
 	berth
 	gain gain
 	// deal is set for a leg.
-	deal *deal
+	deal        *deal
+	attachments document.Refs
 }
 
 // berth is where a new call will wait, if it must.
@@ -82,7 +84,7 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 	}
 	handler := service.handlers.Send
 	if op.Deal {
-		handler = service.proposer(op.Body)
+		handler = service.proposer(op.Body, op.Attachments)
 	}
 	if handler != nil || op.Deal {
 		if why := b.noRunForApp(service); why != "" {
@@ -168,6 +170,10 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		return contract.Call{},
 			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
+	attachments := op.Attachments.At(0)
+	if refusal := b.refuseAttaching(op.Service, routes, attachments); refusal.Code.Refusal() {
+		return contract.Call{}, refusal
+	}
 	p := b.readPair(t.pair, routes)
 	if op.After != "" {
 		if why := b.unmetAfter(op, p); why != "" {
@@ -196,10 +202,10 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	shown := h.showGain(size)
 	h.sends = append(h.sends,
-		send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), at, shown, t.deal})
+		send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), at, shown, t.deal, attachments})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
-		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
+		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(), Attachments: attachments.Attachments(),
 	}, event.Result{}
 }
 
@@ -279,6 +285,9 @@ func (b *Block) save(s *send) {
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
 		ahead: index - 1 - p.received, long: s.message.Long, leg: s.message.Leg,
+	}
+	if record.attached = s.attachments != nil; record.attached {
+		b.lendForCall(s)
 	}
 	if record.ahead == 0 {
 		b.endOldHold(p)

@@ -3,6 +3,7 @@ package broker
 import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -37,6 +38,11 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 	if receipt.Reason == contract.Executed {
 		handler, name = handlers.Callback, "Callback"
 	}
+	var attached document.Lists
+	var ofResult document.Refs
+	if record.attached || record.long || receipt.Parcel != nil {
+		attached, ofResult = b.outcomeDocuments(p, receipt.Index, deal)
+	}
 	if handler != nil && !waived {
 		h := b.open(p.name.From, true)
 		h.running, h.index, h.mark = name, receipt.Index, b.markOf(record.savedMs, record.key, record.digest)
@@ -44,7 +50,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Agreed: agreed,
 		}
 		if failed := h.runOwed(p, func() error {
-			outcome.Result = h.lend(receipt.Body)
+			outcome.Result, outcome.Attachments = h.lend(receipt.Body), ofResult.Attachments()
 			if deal != nil {
 				outcome.Deal = deal.Deal()
 			}
@@ -64,6 +70,10 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		Reason: receipt.Reason, Waived: waived, Parent: parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
 		TimeoutMs: record.deadlineMs - record.savedMs, Deal: deal, Agreed: agreed,
+		Attachments: attached, ResultAttachments: ofResult,
+	}
+	if attached != nil || ofResult != nil {
+		b.closeOutcomeDocuments(p, receipt.Index, deal)
 	}
 	if agreed && deal == nil {
 		b.store.Delete(b.agreedKey(p, receipt.Index))

@@ -20,6 +20,7 @@ type state struct {
 	remembered memory
 	scheduled  schedule
 	stalls     *stallClock
+	documents  *book
 }
 
 func (b *Broker) newState(reader kv.Reader, decoded *cache) state {

@@ -114,7 +114,9 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 
 func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.CallStatus {
 	token, parent := splitOrigin(record.parent)
+	u, _ := v.use(p, index)
 	return &ferryv1.CallStatus{
+		Attachments: u.refs.Status(), ResultAttachments: u.ofResult.Status(),
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
 		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs,
 		CancelSent:    record.cancelSent,
@@ -187,7 +189,9 @@ func (v *View) Held(service string, limit int) (pairs []*ferryv1.PairStatus, tot
 			if len(pairs) == limit {
 				return pairs, total
 			}
-			pairs = append(pairs, v.pairStatus(p))
+			if pairs = append(pairs, v.pairStatus(p)); service != "" && !p.source {
+				pairs[len(pairs)-1].Received = v.offerable(p)
+			}
 		}
 	}
 	return pairs, total
@@ -219,7 +223,8 @@ func (v *View) longestHeld(holding []*peerRoutes, limit int) (pairs []*ferryv1.P
 }
 
 // Inbox returns up to limit undecided calls after an index, on a pair whose destination is this ledger.
-// It shows none from a caller that the service does not allow, and none that is sure to be rolled back.
+// It shows none from a caller that the service does not allow, and none that is sure to be rolled back. Here and
+// in Held for one service, a call that lacks a document counts as not received, and so do those behind it.
 func (v *View) Inbox(
 	named *ferryv1.Pair, after uint64, limit int,
 ) (*ferryv1.PairStatus, []*ferryv1.WaitingCall, error) {
@@ -231,9 +236,11 @@ func (v *View) Inbox(
 		return nil, nil,
 			fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
 	}
+	status := v.pairStatus(p)
+	status.Received = v.offerable(p)
 	var calls []*ferryv1.WaitingCall
 	if !v.barred(p) {
-		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
+		for size, index := 0, max(after, p.done); index < status.Received && len(calls) < limit &&
 			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
 				calls = append(calls, v.waitingCall(&call))
@@ -241,12 +248,13 @@ func (v *View) Inbox(
 			}
 		}
 	}
-	return v.pairStatus(p), calls, nil
+	return status, calls, nil
 }
 
 func (v *View) waitingCall(call *route.Message) *ferryv1.WaitingCall {
 	waiting := &ferryv1.WaitingCall{
 		Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
+		Attachments: call.Documents().Status(),
 	}
 	if call.Leg {
 		body, _ := route.DecodeLegBody(call.Body, v.settings.features()) // Only a sound one is offered.

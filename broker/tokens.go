@@ -53,6 +53,9 @@ func (b *Block) checkToken(batch *txn.Batch, position int, byAdmin bool) (refusa
 	if b.origin = nil; byAdmin {
 		return b.checkAdmin(signer, op)
 	}
+	if refusal = b.refuseUnaware(batch.Session, op); refusal.Code.Refusal() || op.IsGatewaysOwn() {
+		return refusal
+	}
 	if batch.Tokens == nil {
 		if b.settings.TokensWithdrawn && signer != b.settings.Admin {
 			refusal = refuse(event.Rejected, "the gateway did not name the token; if this lasts, upgrade the gateway")

@@ -118,7 +118,7 @@ func (b *Block) adoptVersions() {
 	if b.settings.At(b.env.Height).Rules < OldestRules {
 		raised.Rules, next.Upgrade = OldestRules, afterLift(next.Upgrade)
 	}
-	next.Versions = next.Versions.With(raised)
+	next.Versions, b.documents = next.Versions.With(raised), nil
 	b.setRegistry(&next, "versions")
 	for _, peer := range next.Peers {
 		b.noteMoved(peer.Name)
@@ -147,7 +147,8 @@ func (b *Broker) handlers(name string, versions registry.Versions) contract.Cont
 			Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil },
 			Prepare: func(contract.Context, contract.Call) error { return nil },
 			// It commits nothing, so any terms suit it.
-			ReadsTerms: true,
+			ReadsTerms:       true,
+			ReadsAttachments: true,
 		}
 	}
 	for number, found := range b.config.Contracts[name].Versions() {

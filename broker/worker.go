@@ -2,6 +2,7 @@ package broker
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -127,16 +128,17 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 		}
 	}
 	if cast.Answer > txn.Accepts {
-		cast.Result = nil
+		cast.Result, cast.Attachments = nil, nil
 	}
 	m := b.remark(p, cast.Index)
-	if m.voted && (m.answer != cast.Answer || !bytes.Equal(m.result, cast.Result)) {
+	if m.voted && (m.answer != cast.Answer || !bytes.Equal(m.result, cast.Result) ||
+		!slices.Equal(m.attachments, cast.Attachments)) {
 		return refuse(event.TooLate, "call %d already has another vote", cast.Index)
 	}
 	if cast.Answer == txn.AcceptsOversized {
 		m.condemn(contract.Failed, p)
 	}
-	m.voted, m.answer, m.round, m.result = true, cast.Answer, round, cast.Result
+	m.voted, m.answer, m.round, m.result, m.attachments = true, cast.Answer, round, cast.Result, cast.Attachments
 	b.setRemark(p, cast.Index, m)
 	return event.Result{Code: event.Done}
 }
@@ -154,7 +156,7 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 	case call.DeadlineMs < p.cutoffMs:
 		return ruling{reason: contract.Stalled}
 	case !m.voted:
-		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
+		return awaitVote(call)
 	case m.answer == txn.Passes:
 		return ruling{reason: contract.Stalled}
 	case m.answer.Plain() == txn.Defers && b.mayDefer(p, call):
@@ -167,6 +169,8 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{reason: contract.Failed, result: []byte(codeInvalidRequest)}
 	case m.accepts() && call.Leg:
 		return ruling{reason: contract.Failed, result: []byte(codeNoDeals)}
+	case m.attachments != nil:
+		return b.ruleOnAttachedVote(p, m)
 	case m.accepts():
 		return ruling{result: m.result}
 	}
@@ -210,6 +214,11 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).
 func (v *View) offers(p *pair, call *route.Message) bool {
+	if call.Parcel != nil {
+		if u, _ := v.use(p, call.Index); u.failure != "" {
+			return false
+		}
+	}
 	if call.Leg {
 		if _, sound := v.openLeg(p, call); !sound {
 			return false

@@ -43,6 +43,9 @@ type Contract struct {
 	// ReadsTerms says that Propose and Prepare check what they are given against Deal.Terms. The other legs count on
 	// that, so without it the contract refuses every deal that has terms.
 	ReadsTerms bool
+	// ReadsAttachments says that Execute and Prepare heed Call.Attachments. Without it the contract refuses every call
+	// that has any, and none of their documents is fetched.
+	ReadsAttachments bool
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error
 	// Timer runs once a timer is due. After ErrNotReady it is asked again each second. ErrNotPending ends the timer.
@@ -104,6 +107,9 @@ type Context interface {
 	Defer() error
 	// Complete ends one of the service's pending calls, if the handler succeeds. It prepares or refuses a deferred leg.
 	Complete(Completion) error
+	// Attach gives the result of this Execute its attachments, if the handler succeeds. In Attach, Send and Complete,
+	// each must be a document of the service's: see ErrNoDocument. One that is on its way gives ErrNotReady.
+	Attach(...Attachment) error
 	// After sets a timer, if the handler succeeds. The delay is 366 days at most, and the payload 1 KiB.
 	After(delay time.Duration, payload []byte) error
 	// Log adds a copy of data to the block's history, if the handler succeeds.
@@ -138,6 +144,8 @@ type Request struct {
 	Legs []Leg
 	// Terms, of up to 1 KiB, say what a deal is about, and every leg sees them. All its ledgers need rules 7.
 	Terms []byte
+	// Attachments are up to 16 documents. Both ledgers need rules 7.
+	Attachments []Attachment
 }
 
 // Call is a request with its place on a pair.
@@ -155,6 +163,8 @@ type Call struct {
 	Long bool
 	// Deal is set for a deal, whose Pair and Index are its first leg's on the source.
 	Deal *Deal
+	// Attachments are whole and checked in this member's store before any handler sees them.
+	Attachments []Attachment
 }
 
 // Outcome is the destination's verdict, proven to the source.
@@ -170,6 +180,8 @@ type Outcome struct {
 	Deal *Deal
 	// Agreed says that a destination is gone for good, and that the outcome rests on a settlement between the admins.
 	Agreed bool
+	// Attachments are the result's. They may still be on their way.
+	Attachments []Attachment
 }
 
 // Reason is a verdict: Executed, or a cause of rollback.

@@ -6,6 +6,8 @@ type Leg struct {
 	Lane uint8
 	// Payload is read by this leg's ledger alone.
 	Payload []byte
+	// Attachments go to that ledger alone too.
+	Attachments []Attachment
 }
 
 // Deal is a call to several ledgers, all of which commit or none.

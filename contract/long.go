@@ -21,6 +21,8 @@ type Completion struct {
 	Refuse bool
 	// Result goes to the caller: the result, or the reason for refusing.
 	Result []byte
+	// Attachments go with the result of a call that is executed, and is no leg.
+	Attachments []Attachment
 }
 
 // Invocation is an app's request to a contract on its own ledger.

@@ -161,9 +161,14 @@ func (t *trace) Log(data []byte) {
 }
 
 func (t *trace) Send(request contract.Request) (contract.Call, error) {
-	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t, legs %q, terms %q)", request.Payload,
-		request.To, request.Lane, request.Timeout, request.Long, request.Legs, request.Terms)
+	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t, legs %v, terms %q, attachments %v)",
+		request.Payload, request.To, request.Lane, request.Timeout, request.Long, request.Legs, request.Terms,
+		request.Attachments)
 	return t.ask(what, func() (contract.Call, error) { return t.Context.Send(request) })
+}
+
+func (t *trace) Attach(attachments ...contract.Attachment) error {
+	return t.tell(fmt.Sprintf("(attach %v)", attachments), func() error { return t.Context.Attach(attachments...) })
 }
 
 func (t *trace) Defer() error { return t.tell("(defer)", t.Context.Defer) }

@@ -282,6 +282,9 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 			if err != nil {
 				return nil, refuseRead(err)
 			}
+			if !request.GetReadsAttachments() {
+				inbox.Calls = slices.DeleteFunc(inbox.Calls, hasAttachments)
+			}
 			response.Inboxes = append(response.Inboxes, inbox)
 			size += proto.Size(inbox)
 			if size >= enoughInboxBytes {
@@ -291,6 +294,8 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 		return response, nil
 	})
 }
+
+func hasAttachments(call *ferryv1.WaitingCall) bool { return len(call.GetAttachments()) > 0 }
 
 func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 	status, err := r.Pair(asked.GetPair())
@@ -305,9 +310,20 @@ func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 	if len(inbox.Calls) > 0 {
 		inbox.Through = inbox.Calls[len(inbox.Calls)-1].GetIndex()
 	} else if asked.GetLimit() > 0 {
-		inbox.Through = status.GetReceived()
+		inbox.Through = inbox.Pair.GetReceived()
 	}
 	return inbox, err
+}
+
+func (s service) Documents(_ context.Context, request *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.DocumentsResponse, error) {
+		response, err := r.Documents(request)
+		if err != nil {
+			return nil, refuseRead(err)
+		}
+		response.Height = r.height
+		return response, nil
+	})
 }
 
 func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {

@@ -55,6 +55,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceHeldProcedure:      Member | Reader,
 	ledgerv1connect.LedgerServiceRoutesProcedure:    Member | Reader,
 	ledgerv1connect.LedgerServiceInboxProcedure:     Member,
+	ledgerv1connect.LedgerServiceDocumentsProcedure: Member,
 	ledgerv1connect.LedgerServiceRegistryProcedure:  Member | Reader,
 	ledgerv1connect.LedgerServiceQueryProcedure:     Member,
 	ledgerv1connect.LedgerServiceEvidenceProcedure:  Member | Reader,

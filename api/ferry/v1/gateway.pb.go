@@ -117,6 +117,10 @@ const (
 	Cause_CAUSE_HISTORY_LOST Cause = 21
 	// The destination is suspended, or it or this ledger is leaving the network.
 	Cause_CAUSE_CLOSED Cause = 22
+	// The service's copy of the document is erased.
+	Cause_CAUSE_ERASED Cause = 45
+	// The document cannot be erased yet, since a call that has it is open.
+	Cause_CAUSE_IN_USE Cause = 46
 )
 
 // Enum value maps for Cause.
@@ -140,6 +144,8 @@ var (
 		20: "CAUSE_FORGOTTEN",
 		21: "CAUSE_HISTORY_LOST",
 		22: "CAUSE_CLOSED",
+		45: "CAUSE_ERASED",
+		46: "CAUSE_IN_USE",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -160,6 +166,8 @@ var (
 		"CAUSE_FORGOTTEN":     20,
 		"CAUSE_HISTORY_LOST":  21,
 		"CAUSE_CLOSED":        22,
+		"CAUSE_ERASED":        45,
+		"CAUSE_IN_USE":        46,
 	}
 )
 
@@ -335,7 +343,10 @@ type Call struct {
 	// legs all commit or all roll back. Its pair and index are its first leg's. Every ledger needs rules 5.
 	// The call's own payload, if it has one, is the deal's terms, which every leg sees. They have 1 KiB at most, and need
 	// rules 7.
-	Legs          []*Leg `protobuf:"bytes,12,rep,name=legs,proto3" json:"legs,omitempty"`
+	Legs []*Leg `protobuf:"bytes,12,rep,name=legs,proto3" json:"legs,omitempty"`
+	// Up to 16 documents that the service has uploaded or received. A deal has them in its legs. Both ledgers need
+	// rules 7.
+	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +465,13 @@ func (x *Call) GetLegs() []*Leg {
 	return nil
 }
 
+func (x *Call) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 // Leg is one ledger's part of a deal. The other legs learn its `to` and `lane`, and nothing of its payload.
 type Leg struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -463,6 +481,7 @@ type Leg struct {
 	Payload       []byte          `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	Text          string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	Json          *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
+	Attachments   []*Attachment   `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +547,13 @@ func (x *Leg) GetText() string {
 func (x *Leg) GetJson() *structpb.Value {
 	if x != nil {
 		return x.Json
+	}
+	return nil
+}
+
+func (x *Leg) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
 	}
 	return nil
 }
@@ -741,9 +767,10 @@ type Outcome struct {
 	// Set for a deal. If a leg refused it, the reason and the result are that leg's.
 	Deal *Deal `protobuf:"bytes,13,opt,name=deal,proto3" json:"deal,omitempty"`
 	// The destination is gone for good, and this is the outcome that both ledgers' admins agreed.
-	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Agreed            bool          `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	ResultAttachments []*Attachment `protobuf:"bytes,46,rep,name=result_attachments,json=resultAttachments,proto3" json:"result_attachments,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -872,6 +899,13 @@ func (x *Outcome) GetAgreed() bool {
 		return x.Agreed
 	}
 	return false
+}
+
+func (x *Outcome) GetResultAttachments() []*Attachment {
+	if x != nil {
+		return x.ResultAttachments
+	}
+	return nil
 }
 
 type CallRequest struct {
@@ -3360,9 +3394,11 @@ type OffersRequest struct {
 	AwaitsVoid bool `protobuf:"varint,9,opt,name=awaits_void,json=awaitsVoid,proto3" json:"awaits_void,omitempty"`
 	// With `awaits_void`: the runs of earlier streams that the worker is still at. Each counts as in progress until its
 	// ballot is sent with `dropped`, which must wait for this stream's first run.
-	Unfinished    []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unfinished []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// The worker heeds an offer's attachments. Without this it is offered no call that has any, and those stall.
+	ReadsAttachments bool `protobuf:"varint,45,opt,name=reads_attachments,json=readsAttachments,proto3" json:"reads_attachments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OffersRequest) Reset() {
@@ -3463,6 +3499,13 @@ func (x *OffersRequest) GetUnfinished() []*UnfinishedRun {
 		return x.Unfinished
 	}
 	return nil
+}
+
+func (x *OffersRequest) GetReadsAttachments() bool {
+	if x != nil {
+		return x.ReadsAttachments
+	}
+	return false
 }
 
 // UnfinishedRun is a run that has outlived its stream.
@@ -3691,7 +3734,9 @@ type Offer struct {
 	// The vote may defer the call.
 	Long bool `protobuf:"varint,6,opt,name=long,proto3" json:"long,omitempty"`
 	// Set for a deal's leg, which the vote must prepare, defer or refuse. To accept it fails it.
-	Deal          *Deal `protobuf:"bytes,7,opt,name=deal,proto3" json:"deal,omitempty"`
+	Deal *Deal `protobuf:"bytes,7,opt,name=deal,proto3" json:"deal,omitempty"`
+	// Each is whole and checked in this member's store.
+	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3775,6 +3820,13 @@ func (x *Offer) GetDeal() *Deal {
 	return nil
 }
 
+func (x *Offer) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 // Vote is a worker's answer to one offer.
 type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3792,7 +3844,9 @@ type Vote struct {
 	// result, and `refuse` and `defer` override it. Any other call fails.
 	Prepare bool `protobuf:"varint,7,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// The worker checks each leg against its deal's terms. Without this, to prepare or defer a leg that has terms fails it.
-	ReadsTerms    bool `protobuf:"varint,8,opt,name=reads_terms,json=readsTerms,proto3" json:"reads_terms,omitempty"`
+	ReadsTerms bool `protobuf:"varint,8,opt,name=reads_terms,json=readsTerms,proto3" json:"reads_terms,omitempty"`
+	// They go with the result of a call that is executed. One that the service does not have fails the call.
+	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3881,6 +3935,13 @@ func (x *Vote) GetReadsTerms() bool {
 		return x.ReadsTerms
 	}
 	return false
+}
+
+func (x *Vote) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
 }
 
 // Ballot is a worker's votes on one run. With none, it says that the worker is still busy with the pair's call.
@@ -4062,9 +4123,11 @@ type CompleteRequest struct {
 	// Roll the call back. Otherwise it is executed, or prepared if it is a deal's leg.
 	Refuse bool `protobuf:"varint,3,opt,name=refuse,proto3" json:"refuse,omitempty"`
 	// The result, or the reason for refusing, in at most one of three forms.
-	Result        []byte          `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	Text          string          `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
-	Json          *structpb.Value `protobuf:"bytes,6,opt,name=json,proto3" json:"json,omitempty"`
+	Result []byte          `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Text   string          `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Json   *structpb.Value `protobuf:"bytes,6,opt,name=json,proto3" json:"json,omitempty"`
+	// They go with the result of a call that is executed, and is no leg.
+	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4137,6 +4200,13 @@ func (x *CompleteRequest) GetText() string {
 func (x *CompleteRequest) GetJson() *structpb.Value {
 	if x != nil {
 		return x.Json
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
 	}
 	return nil
 }
@@ -4627,9 +4697,11 @@ type Decision struct {
 	// Whether a call that was executed at once was long. It is absent if the block is from before rules 6.
 	Long *bool `protobuf:"varint,15,opt,name=long,proto3,oneof" json:"long,omitempty"`
 	// With `deal_id`: that deal's terms.
-	DealTerms     []byte `protobuf:"bytes,16,opt,name=deal_terms,json=dealTerms,proto3" json:"deal_terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DealTerms         []byte        `protobuf:"bytes,16,opt,name=deal_terms,json=dealTerms,proto3" json:"deal_terms,omitempty"`
+	Attachments       []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	ResultAttachments []*Attachment `protobuf:"bytes,46,rep,name=result_attachments,json=resultAttachments,proto3" json:"result_attachments,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -4774,11 +4846,25 @@ func (x *Decision) GetDealTerms() []byte {
 	return nil
 }
 
+func (x *Decision) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *Decision) GetResultAttachments() []*Attachment {
+	if x != nil {
+		return x.ResultAttachments
+	}
+	return nil
+}
+
 var File_ferry_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xae\x02\n" +
+	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xe6\x02\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
@@ -4793,13 +4879,15 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06series\x18\n" +
 	" \x01(\tR\x06series\x12\x12\n" +
 	"\x04long\x18\v \x01(\bR\x04long\x12!\n" +
-	"\x04legs\x18\f \x03(\v2\r.ferry.v1.LegR\x04legs\"\x83\x01\n" +
+	"\x04legs\x18\f \x03(\v2\r.ferry.v1.LegR\x04legs\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"\xbb\x01\n" +
 	"\x03Leg\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\xc6\x01\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"\xc6\x01\n" +
 	"\aFailure\x12%\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x0f.ferry.v1.CauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
@@ -4814,7 +4902,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
 	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\x12\x14\n" +
-	"\x05waits\x18\a \x01(\bR\x05waits\"\xc1\x03\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\"\x86\x04\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -4830,7 +4918,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\x12(\n" +
 	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\"\n" +
 	"\x04deal\x18\r \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\"E\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\x12C\n" +
+	"\x12result_attachments\x18. \x03(\v2\x14.ferry.v1.AttachmentR\x11resultAttachments\"E\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +
@@ -5002,7 +5091,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xdc\x02\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\x89\x03\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -5018,7 +5107,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\n" +
 	" \x03(\v2\x17.ferry.v1.UnfinishedRunR\n" +
-	"unfinished\"_\n" +
+	"unfinished\x12+\n" +
+	"\x11reads_attachments\x18- \x01(\bR\x10readsAttachments\"_\n" +
 	"\rUnfinishedRun\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -5033,7 +5123,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
 	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\x12!\n" +
-	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xd9\x01\n" +
+	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\x91\x02\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
@@ -5041,7 +5131,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x12\n" +
 	"\x04long\x18\x06 \x01(\bR\x04long\x12\"\n" +
-	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xdd\x01\n" +
+	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"\x95\x02\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +
@@ -5051,7 +5142,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x05defer\x18\x06 \x01(\bR\x05defer\x12\x18\n" +
 	"\aprepare\x18\a \x01(\bR\aprepare\x12\x1f\n" +
 	"\vreads_terms\x18\b \x01(\bR\n" +
-	"readsTerms\"\x82\x01\n" +
+	"readsTerms\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"\x82\x01\n" +
 	"\x06Ballot\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
@@ -5061,14 +5153,15 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\aballots\x18\x01 \x03(\v2\x10.ferry.v1.BallotR\aballots\":\n" +
 	"\fVoteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04void\x18\x02 \x01(\rR\x04void\"\xbb\x01\n" +
+	"\x04void\x18\x02 \x01(\rR\x04void\"\xf3\x01\n" +
 	"\x0fCompleteRequest\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x03 \x01(\bR\x06refuse\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x04json\">\n" +
+	"\x04json\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x04json\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\">\n" +
 	"\x10CompleteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04void\x18\x02 \x01(\bR\x04void\"h\n" +
@@ -5094,7 +5187,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x96\x04\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x93\x05\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -5116,12 +5209,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\adeal_id\x18\x0e \x01(\tR\x06dealId\x12\x17\n" +
 	"\x04long\x18\x0f \x01(\bH\x00R\x04long\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"deal_terms\x18\x10 \x01(\fR\tdealTermsB\a\n" +
+	"deal_terms\x18\x10 \x01(\fR\tdealTerms\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\x12C\n" +
+	"\x12result_attachments\x18. \x03(\v2\x14.ferry.v1.AttachmentR\x11resultAttachmentsB\a\n" +
 	"\x05_long*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
-	"\rENCODING_JSON\x10\x02*\x8e\x03\n" +
+	"\rENCODING_JSON\x10\x02*\xb2\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_INVALID\x10\x01\x12\x13\n" +
@@ -5141,7 +5236,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x11CAUSE_NOT_SETTLED\x10\x0e\x12\x13\n" +
 	"\x0fCAUSE_FORGOTTEN\x10\x14\x12\x16\n" +
 	"\x12CAUSE_HISTORY_LOST\x10\x15\x12\x10\n" +
-	"\fCAUSE_CLOSED\x10\x16*V\n" +
+	"\fCAUSE_CLOSED\x10\x16\x12\x10\n" +
+	"\fCAUSE_ERASED\x10-\x12\x10\n" +
+	"\fCAUSE_IN_USE\x10.*V\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x12\n" +
@@ -5262,148 +5359,157 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*VerdictsResponse)(nil),      // 65: ferry.v1.VerdictsResponse
 	(*Decision)(nil),              // 66: ferry.v1.Decision
 	(*structpb.Value)(nil),        // 67: google.protobuf.Value
-	(*Pair)(nil),                  // 68: ferry.v1.Pair
-	(Verdict)(0),                  // 69: ferry.v1.Verdict
-	(Reason)(0),                   // 70: ferry.v1.Reason
-	(*Parent)(nil),                // 71: ferry.v1.Parent
-	(*Deal)(nil),                  // 72: ferry.v1.Deal
-	(*CallStatus)(nil),            // 73: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 74: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 75: ferry.v1.PendingCall
+	(*Attachment)(nil),            // 68: ferry.v1.Attachment
+	(*Pair)(nil),                  // 69: ferry.v1.Pair
+	(Verdict)(0),                  // 70: ferry.v1.Verdict
+	(Reason)(0),                   // 71: ferry.v1.Reason
+	(*Parent)(nil),                // 72: ferry.v1.Parent
+	(*Deal)(nil),                  // 73: ferry.v1.Deal
+	(*CallStatus)(nil),            // 74: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 75: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 76: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	67,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	67,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
-	1,   // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
-	2,   // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
-	3,   // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
-	6,   // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	68,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	69,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	70,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	67,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	71,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	72,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
-	4,   // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	68,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
-	8,   // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
-	4,   // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
-	7,   // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	14,  // 18: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
-	4,   // 19: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	7,   // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	13,  // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	17,  // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	73,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	68,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,   // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	73,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	67,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	73,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	73,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	24,  // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	8,   // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	24,  // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	69,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	24,  // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	29,  // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	24,  // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	68,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	69,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	70,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	71,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	72,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	74,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	75,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	68,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	67,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	67,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	67,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	24,  // 49: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 50: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	42,  // 51: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	24,  // 52: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	67,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	68,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	74,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,   // 56: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	48,  // 57: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
-	68,  // 58: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
-	50,  // 59: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	53,  // 60: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	68,  // 61: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	51,  // 62: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	67,  // 63: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	72,  // 64: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	67,  // 65: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	68,  // 66: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	52,  // 67: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	53,  // 68: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	68,  // 69: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	67,  // 70: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	24,  // 71: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	24,  // 72: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 73: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	66,  // 74: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	24,  // 75: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	68,  // 76: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	69,  // 77: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	70,  // 78: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	67,  // 79: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	67,  // 80: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	9,   // 81: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	11,  // 82: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	15,  // 83: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	18,  // 84: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	20,  // 85: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	22,  // 86: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	25,  // 87: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	27,  // 88: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	32,  // 89: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	30,  // 90: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	34,  // 91: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	36,  // 92: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	38,  // 93: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	40,  // 94: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	43,  // 95: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	45,  // 96: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	47,  // 97: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	54,  // 98: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	56,  // 99: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	64,  // 100: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	58,  // 101: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	60,  // 102: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
-	62,  // 103: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10,  // 104: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12,  // 105: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16,  // 106: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19,  // 107: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21,  // 108: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23,  // 109: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26,  // 110: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28,  // 111: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	33,  // 112: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	31,  // 113: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	35,  // 114: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	37,  // 115: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	39,  // 116: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	41,  // 117: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	44,  // 118: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	46,  // 119: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	49,  // 120: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	55,  // 121: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	57,  // 122: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	65,  // 123: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	59,  // 124: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	61,  // 125: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
-	63,  // 126: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	104, // [104:127] is the sub-list for method output_type
-	81,  // [81:104] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	68,  // 2: ferry.v1.Call.attachments:type_name -> ferry.v1.Attachment
+	67,  // 3: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	68,  // 4: ferry.v1.Leg.attachments:type_name -> ferry.v1.Attachment
+	1,   // 5: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
+	2,   // 6: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
+	3,   // 7: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
+	6,   // 8: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
+	69,  // 9: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	70,  // 10: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	71,  // 11: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	67,  // 12: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	72,  // 13: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	73,  // 14: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	68,  // 15: ferry.v1.Outcome.result_attachments:type_name -> ferry.v1.Attachment
+	4,   // 16: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
+	69,  // 17: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	8,   // 18: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
+	4,   // 19: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
+	7,   // 20: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
+	14,  // 21: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,   // 22: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	7,   // 23: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	13,  // 24: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	17,  // 25: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
+	74,  // 26: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	69,  // 27: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,   // 28: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	74,  // 29: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	67,  // 30: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	74,  // 31: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	74,  // 32: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	24,  // 33: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 34: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	8,   // 35: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	24,  // 36: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	70,  // 37: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	24,  // 38: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	29,  // 39: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	24,  // 40: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	69,  // 41: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	70,  // 42: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	71,  // 43: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	72,  // 44: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	73,  // 45: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	75,  // 46: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	76,  // 47: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	69,  // 48: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	67,  // 49: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	67,  // 50: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	67,  // 51: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	24,  // 52: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 53: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	42,  // 54: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	24,  // 55: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	67,  // 56: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	69,  // 57: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	75,  // 58: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,   // 59: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	48,  // 60: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
+	69,  // 61: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	50,  // 62: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	53,  // 63: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	69,  // 64: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	51,  // 65: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	67,  // 66: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	73,  // 67: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	68,  // 68: ferry.v1.Offer.attachments:type_name -> ferry.v1.Attachment
+	67,  // 69: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	68,  // 70: ferry.v1.Vote.attachments:type_name -> ferry.v1.Attachment
+	69,  // 71: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	52,  // 72: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	53,  // 73: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	69,  // 74: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	67,  // 75: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	68,  // 76: ferry.v1.CompleteRequest.attachments:type_name -> ferry.v1.Attachment
+	24,  // 77: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	24,  // 78: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 79: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	66,  // 80: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	24,  // 81: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	69,  // 82: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	70,  // 83: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	71,  // 84: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	67,  // 85: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	67,  // 86: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	68,  // 87: ferry.v1.Decision.attachments:type_name -> ferry.v1.Attachment
+	68,  // 88: ferry.v1.Decision.result_attachments:type_name -> ferry.v1.Attachment
+	9,   // 89: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	11,  // 90: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	15,  // 91: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	18,  // 92: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	20,  // 93: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	22,  // 94: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	25,  // 95: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	27,  // 96: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	32,  // 97: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	30,  // 98: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	34,  // 99: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	36,  // 100: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	38,  // 101: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	40,  // 102: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	43,  // 103: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	45,  // 104: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	47,  // 105: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	54,  // 106: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	56,  // 107: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	64,  // 108: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	58,  // 109: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	60,  // 110: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	62,  // 111: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10,  // 112: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12,  // 113: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16,  // 114: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19,  // 115: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21,  // 116: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23,  // 117: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26,  // 118: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28,  // 119: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	33,  // 120: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	31,  // 121: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	35,  // 122: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	37,  // 123: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	39,  // 124: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	41,  // 125: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	44,  // 126: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	46,  // 127: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	49,  // 128: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	55,  // 129: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	57,  // 130: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	65,  // 131: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	59,  // 132: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	61,  // 133: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	63,  // 134: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	112, // [112:135] is the sub-list for method output_type
+	89,  // [89:112] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }

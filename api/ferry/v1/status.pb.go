@@ -282,16 +282,19 @@ const (
 	Hold_HOLD_UNACKED Hold = 3
 	// The source's callback or rollback handler fails.
 	Hold_HOLD_HANDLER Hold = 4
+	// The destination waits for one of the call's documents. No stall limit runs meanwhile.
+	Hold_HOLD_DOCUMENT Hold = 45
 )
 
 // Enum value maps for Hold.
 var (
 	Hold_name = map[int32]string{
-		0: "HOLD_UNSPECIFIED",
-		1: "HOLD_NOT_READY",
-		2: "HOLD_WORKER",
-		3: "HOLD_UNACKED",
-		4: "HOLD_HANDLER",
+		0:  "HOLD_UNSPECIFIED",
+		1:  "HOLD_NOT_READY",
+		2:  "HOLD_WORKER",
+		3:  "HOLD_UNACKED",
+		4:  "HOLD_HANDLER",
+		45: "HOLD_DOCUMENT",
 	}
 	Hold_value = map[string]int32{
 		"HOLD_UNSPECIFIED": 0,
@@ -299,6 +302,7 @@ var (
 		"HOLD_WORKER":      2,
 		"HOLD_UNACKED":     3,
 		"HOLD_HANDLER":     4,
+		"HOLD_DOCUMENT":    45,
 	}
 )
 
@@ -391,6 +395,61 @@ func (x *Pair) GetLane() uint32 {
 	return 0
 }
 
+// Attachment names a document that goes with a call or a result. DocumentService has its bytes.
+type Attachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A salted hash, as 64 hexadecimal digits.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In bytes. A request may leave it out.
+	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attachment) Reset() {
+	*x = Attachment{}
+	mi := &file_ferry_v1_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attachment) ProtoMessage() {}
+
+func (x *Attachment) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
+func (*Attachment) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Attachment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Attachment) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // CallStatus is the source's record of one call.
 type CallStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -423,14 +482,17 @@ type CallStatus struct {
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
 	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Outcome. It is set once a call has its verdict, or a deal has settled.
-	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Agreed bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// A deal has them in its legs.
+	Attachments       []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	ResultAttachments []*Attachment `protobuf:"bytes,46,rep,name=result_attachments,json=resultAttachments,proto3" json:"result_attachments,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CallStatus) Reset() {
 	*x = CallStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[1]
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +504,7 @@ func (x *CallStatus) String() string {
 func (*CallStatus) ProtoMessage() {}
 
 func (x *CallStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[1]
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +517,7 @@ func (x *CallStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStatus.ProtoReflect.Descriptor instead.
 func (*CallStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{1}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CallStatus) GetStage() Stage {
@@ -605,6 +667,20 @@ func (x *CallStatus) GetAgreed() bool {
 	return false
 }
 
+func (x *CallStatus) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *CallStatus) GetResultAttachments() []*Attachment {
+	if x != nil {
+		return x.ResultAttachments
+	}
+	return nil
+}
+
 // Deal is a call to several ledgers, all of which commit or none.
 type Deal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +699,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +711,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +724,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Deal) GetId() string {
@@ -688,17 +764,19 @@ func (x *Deal) GetTerms() []byte {
 
 // LegStatus is one ledger's part of a deal.
 type LegStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	State         LegState               `protobuf:"varint,3,opt,name=state,proto3,enum=ferry.v1.LegState" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	State LegState               `protobuf:"varint,3,opt,name=state,proto3,enum=ferry.v1.LegState" json:"state,omitempty"`
+	// Only the source knows those of every leg, and shows them here.
+	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LegStatus) Reset() {
 	*x = LegStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +788,7 @@ func (x *LegStatus) String() string {
 func (*LegStatus) ProtoMessage() {}
 
 func (x *LegStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +801,7 @@ func (x *LegStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
 func (*LegStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LegStatus) GetPair() *Pair {
@@ -747,6 +825,13 @@ func (x *LegStatus) GetState() LegState {
 	return LegState_LEG_STATE_UNSPECIFIED
 }
 
+func (x *LegStatus) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 // Parent is the call whose handler made another. If the pair ends at this ledger, that was its Execute
 // handler. If it starts here, it was its Send, Callback or Rollback handler.
 type Parent struct {
@@ -759,7 +844,7 @@ type Parent struct {
 
 func (x *Parent) Reset() {
 	*x = Parent{}
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +856,7 @@ func (x *Parent) String() string {
 func (*Parent) ProtoMessage() {}
 
 func (x *Parent) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +869,7 @@ func (x *Parent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parent.ProtoReflect.Descriptor instead.
 func (*Parent) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Parent) GetPair() *Pair {
@@ -814,7 +899,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +911,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +924,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Window) GetCalls() uint64 {
@@ -914,7 +999,7 @@ type PairStatus struct {
 
 func (x *PairStatus) Reset() {
 	*x = PairStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[6]
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1011,7 @@ func (x *PairStatus) String() string {
 func (*PairStatus) ProtoMessage() {}
 
 func (x *PairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[6]
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1024,7 @@ func (x *PairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairStatus.ProtoReflect.Descriptor instead.
 func (*PairStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PairStatus) GetPair() *Pair {
@@ -1127,7 +1212,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	mi := &file_ferry_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1224,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	mi := &file_ferry_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1237,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RouteStatus) GetPeer() string {
@@ -1338,13 +1423,14 @@ type WaitingCall struct {
 	Payload        []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	Long           bool                   `protobuf:"varint,4,opt,name=long,proto3" json:"long,omitempty"`
 	Deal           *Deal                  `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	Attachments    []*Attachment          `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitingCall) Reset() {
 	*x = WaitingCall{}
-	mi := &file_ferry_v1_status_proto_msgTypes[8]
+	mi := &file_ferry_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1442,7 @@ func (x *WaitingCall) String() string {
 func (*WaitingCall) ProtoMessage() {}
 
 func (x *WaitingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[8]
+	mi := &file_ferry_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1455,7 @@ func (x *WaitingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingCall.ProtoReflect.Descriptor instead.
 func (*WaitingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitingCall) GetIndex() uint64 {
@@ -1407,6 +1493,13 @@ func (x *WaitingCall) GetDeal() *Deal {
 	return nil
 }
 
+func (x *WaitingCall) GetAttachments() []*Attachment {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
 // PendingCall is a long call that its destination has deferred, and not ended.
 type PendingCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1518,7 @@ type PendingCall struct {
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_ferry_v1_status_proto_msgTypes[9]
+	mi := &file_ferry_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1530,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[9]
+	mi := &file_ferry_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1543,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingCall) GetPair() *Pair {
@@ -1503,7 +1596,11 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xcb\x05\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"0\n" +
+	"\n" +
+	"Attachment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc8\x06\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1528,7 +1625,9 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12%\n" +
 	"\x0einvoked_height\x18\x13 \x01(\x04R\rinvokedHeight\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\"\x90\x01\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\x12C\n" +
+	"\x12result_attachments\x18. \x03(\v2\x14.ferry.v1.AttachmentR\x11resultAttachments\"\x90\x01\n" +
 	"\x04Deal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +
@@ -1536,11 +1635,12 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"committing\x18\x03 \x01(\bR\n" +
 	"committing\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\x12\x14\n" +
-	"\x05terms\x18\x05 \x01(\fR\x05terms\"o\n" +
+	"\x05terms\x18\x05 \x01(\fR\x05terms\"\xa7\x01\n" +
 	"\tLegStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x12.ferry.v1.LegStateR\x05state\"B\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x12.ferry.v1.LegStateR\x05state\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"B\n" +
 	"\x06Parent\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
@@ -1604,13 +1704,14 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\bin_doubt\x18\x1e \x01(\x04R\ainDoubt\x12\x1f\n" +
 	"\vowes_ending\x18\x1f \x01(\bR\n" +
 	"owesEnding\x12\x12\n" +
-	"\x04gone\x18( \x01(\bR\x04gone\"\x9f\x01\n" +
+	"\x04gone\x18( \x01(\bR\x04gone\"\xd7\x01\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04long\x18\x04 \x01(\bR\x04long\x12\"\n" +
-	"\x04deal\x18\x05 \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xc7\x01\n" +
+	"\x04deal\x18\x05 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x126\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\"\xc7\x01\n" +
 	"\vPendingCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -1644,13 +1745,14 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x15LEG_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12LEG_STATE_PREPARED\x10\x01\x12\x17\n" +
 	"\x13LEG_STATE_COMMITTED\x10\x02\x12\x19\n" +
-	"\x15LEG_STATE_ROLLED_BACK\x10\x03*e\n" +
+	"\x15LEG_STATE_ROLLED_BACK\x10\x03*x\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_NOT_READY\x10\x01\x12\x0f\n" +
 	"\vHOLD_WORKER\x10\x02\x12\x10\n" +
 	"\fHOLD_UNACKED\x10\x03\x12\x10\n" +
-	"\fHOLD_HANDLER\x10\x04B.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\fHOLD_HANDLER\x10\x04\x12\x11\n" +
+	"\rHOLD_DOCUMENT\x10-B.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_ferry_v1_status_proto_rawDescOnce sync.Once
@@ -1665,7 +1767,7 @@ func file_ferry_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ferry_v1_status_proto_goTypes = []any{
 	(Verdict)(0),        // 0: ferry.v1.Verdict
 	(Reason)(0),         // 1: ferry.v1.Reason
@@ -1673,40 +1775,45 @@ var file_ferry_v1_status_proto_goTypes = []any{
 	(LegState)(0),       // 3: ferry.v1.LegState
 	(Hold)(0),           // 4: ferry.v1.Hold
 	(*Pair)(nil),        // 5: ferry.v1.Pair
-	(*CallStatus)(nil),  // 6: ferry.v1.CallStatus
-	(*Deal)(nil),        // 7: ferry.v1.Deal
-	(*LegStatus)(nil),   // 8: ferry.v1.LegStatus
-	(*Parent)(nil),      // 9: ferry.v1.Parent
-	(*Window)(nil),      // 10: ferry.v1.Window
-	(*PairStatus)(nil),  // 11: ferry.v1.PairStatus
-	(*RouteStatus)(nil), // 12: ferry.v1.RouteStatus
-	(*WaitingCall)(nil), // 13: ferry.v1.WaitingCall
-	(*PendingCall)(nil), // 14: ferry.v1.PendingCall
+	(*Attachment)(nil),  // 6: ferry.v1.Attachment
+	(*CallStatus)(nil),  // 7: ferry.v1.CallStatus
+	(*Deal)(nil),        // 8: ferry.v1.Deal
+	(*LegStatus)(nil),   // 9: ferry.v1.LegStatus
+	(*Parent)(nil),      // 10: ferry.v1.Parent
+	(*Window)(nil),      // 11: ferry.v1.Window
+	(*PairStatus)(nil),  // 12: ferry.v1.PairStatus
+	(*RouteStatus)(nil), // 13: ferry.v1.RouteStatus
+	(*WaitingCall)(nil), // 14: ferry.v1.WaitingCall
+	(*PendingCall)(nil), // 15: ferry.v1.PendingCall
 }
 var file_ferry_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ferry.v1.CallStatus.stage:type_name -> ferry.v1.Stage
 	5,  // 1: ferry.v1.CallStatus.pair:type_name -> ferry.v1.Pair
 	0,  // 2: ferry.v1.CallStatus.verdict:type_name -> ferry.v1.Verdict
 	1,  // 3: ferry.v1.CallStatus.reason:type_name -> ferry.v1.Reason
-	9,  // 4: ferry.v1.CallStatus.parent:type_name -> ferry.v1.Parent
-	7,  // 5: ferry.v1.CallStatus.deal:type_name -> ferry.v1.Deal
-	8,  // 6: ferry.v1.Deal.legs:type_name -> ferry.v1.LegStatus
-	5,  // 7: ferry.v1.LegStatus.pair:type_name -> ferry.v1.Pair
-	3,  // 8: ferry.v1.LegStatus.state:type_name -> ferry.v1.LegState
-	5,  // 9: ferry.v1.Parent.pair:type_name -> ferry.v1.Pair
-	5,  // 10: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
-	10, // 11: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
-	4,  // 12: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
-	10, // 13: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
-	10, // 14: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
-	7,  // 15: ferry.v1.WaitingCall.deal:type_name -> ferry.v1.Deal
-	5,  // 16: ferry.v1.PendingCall.pair:type_name -> ferry.v1.Pair
-	7,  // 17: ferry.v1.PendingCall.deal:type_name -> ferry.v1.Deal
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 4: ferry.v1.CallStatus.parent:type_name -> ferry.v1.Parent
+	8,  // 5: ferry.v1.CallStatus.deal:type_name -> ferry.v1.Deal
+	6,  // 6: ferry.v1.CallStatus.attachments:type_name -> ferry.v1.Attachment
+	6,  // 7: ferry.v1.CallStatus.result_attachments:type_name -> ferry.v1.Attachment
+	9,  // 8: ferry.v1.Deal.legs:type_name -> ferry.v1.LegStatus
+	5,  // 9: ferry.v1.LegStatus.pair:type_name -> ferry.v1.Pair
+	3,  // 10: ferry.v1.LegStatus.state:type_name -> ferry.v1.LegState
+	6,  // 11: ferry.v1.LegStatus.attachments:type_name -> ferry.v1.Attachment
+	5,  // 12: ferry.v1.Parent.pair:type_name -> ferry.v1.Pair
+	5,  // 13: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
+	11, // 14: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
+	4,  // 15: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
+	11, // 16: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
+	11, // 17: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
+	8,  // 18: ferry.v1.WaitingCall.deal:type_name -> ferry.v1.Deal
+	6,  // 19: ferry.v1.WaitingCall.attachments:type_name -> ferry.v1.Attachment
+	5,  // 20: ferry.v1.PendingCall.pair:type_name -> ferry.v1.Pair
+	8,  // 21: ferry.v1.PendingCall.deal:type_name -> ferry.v1.Deal
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_status_proto_init() }
@@ -1720,7 +1827,7 @@ func file_ferry_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_status_proto_rawDesc), len(file_ferry_v1_status_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,13 @@ func (m metered) Send(request contract.Request) (contract.Call, error) {
 	return m.inner.Send(request)
 }
 
+func (m metered) Attach(attachments ...contract.Attachment) error {
+	for _, attachment := range attachments {
+		m.charge(len(attachment.ID))
+	}
+	return m.inner.Attach(attachments...)
+}
+
 func (m metered) Defer() error {
 	m.charge(0)
 	return m.inner.Defer()

@@ -211,6 +211,11 @@ func (l *Lasting) Inbox(ctx context.Context, r *ledgerv1.InboxRequest) (*ledgerv
 	return lasting(ctx, l, (*Client).Inbox, r)
 }
 
+// Documents is the Client's.
+func (l *Lasting) Documents(ctx context.Context, r *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsResponse, error) {
+	return lasting(ctx, l, (*Client).Documents, r)
+}
+
 // Registry is the Client's.
 func (l *Lasting) Registry(ctx context.Context, r *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return lasting(ctx, l, (*Client).Registry, r)

@@ -198,6 +198,13 @@ func (c *Client) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*le
 	return read(ctx, c, service.Inbox, request)
 }
 
+// Documents reads what the state says of documents.
+func (c *Client) Documents(
+	ctx context.Context, request *ledgerv1.DocumentsRequest,
+) (*ledgerv1.DocumentsResponse, error) {
+	return read(ctx, c, service.Documents, request)
+}
+
 // Registry returns the ledger's registry. The build is one node's word.
 func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	response, err := reading[*ledgerv1.RegistryRequest, *ledgerv1.RegistryResponse]{

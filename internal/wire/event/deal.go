@@ -5,6 +5,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -50,4 +51,15 @@ func (d *Deal) Status() *ferryv1.Deal {
 		status.Legs = append(status.Legs, &ferryv1.LegStatus{Pair: pair, Index: leg.Index, State: state})
 	}
 	return status
+}
+
+// ShowAttachments returns a call's as the API shows them. If the call is a deal, it gives each leg its own instead.
+func ShowAttachments(lists document.Lists, deal *ferryv1.Deal) []*ferryv1.Attachment {
+	if deal == nil {
+		return lists.At(0).Status()
+	}
+	for i, leg := range deal.Legs {
+		leg.Attachments = lists.At(i).Status()
+	}
+	return nil
 }

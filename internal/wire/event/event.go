@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -95,6 +96,9 @@ type Outcome struct {
 	// Deal is set for a deal, whose Place is its first leg's. No other leg has an outcome.
 	Deal   *Deal
 	Result []byte
+	// Attachments has the call's list, or one for each leg.
+	Attachments       document.Lists
+	ResultAttachments document.Refs
 }
 
 // The bits of an outcome's flags.
@@ -105,6 +109,7 @@ const (
 	parentFlag
 	dealFlag
 	agreedFlag
+	attachedFlag
 )
 
 func flag(set bool, bit byte) byte {
@@ -120,6 +125,7 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
 		flags |= flag(len(o.Parent) > 0, parentFlag) | flag(o.Deal != nil, dealFlag) | flag(o.Agreed, agreedFlag)
+		flags |= flag(o.Attachments != nil || o.ResultAttachments != nil, attachedFlag)
 		out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags)
 		if o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
@@ -130,6 +136,9 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 		if o.Deal != nil {
 			out = o.Deal.Append(out)
 		}
+		if flags&attachedFlag != 0 {
+			out = o.ResultAttachments.Append(o.Attachments.Append(out))
+		}
 		return append(out, o.Result...)
 	})
 }
@@ -139,7 +148,7 @@ func ReadOutcome(r *codec.Reader) Outcome {
 	o := Outcome{
 		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
 	}
-	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag | agreedFlag)
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag | agreedFlag | attachedFlag)
 	o.Agreed = flags&agreedFlag != 0
 	o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
 		flags&timedFlag != 0
@@ -154,6 +163,9 @@ func ReadOutcome(r *codec.Reader) Outcome {
 	}
 	if flags&dealFlag != 0 {
 		o.Deal = new(ReadDeal(r))
+	}
+	if flags&attachedFlag != 0 {
+		o.Attachments, o.ResultAttachments = document.ReadLists(r), document.ReadRefs(r)
 	}
 	o.Result = r.Rest()
 	return o
@@ -174,12 +186,16 @@ type Verdict struct {
 	Deal []byte
 	// Terms are that deal's, if it has any.
 	Terms []byte
+	// Attachments are the call's, unless it was rolled back for want of them or of a service.
+	Attachments, ResultAttachments document.Refs
 }
 
 const (
 	// These are added to a verdict's reason.
 	wasPendingBit = 0x80
 	legBit        = 0x40
+	// attachedMark and the two lists come before the reason. No list begins as longMark does.
+	attachedMark = 0x20
 	// longMark follows the reason in both verdicts of a call that was deferred. It is no length, so a program of the
 	// fourth release fails there, where it would take either verdict for a rollback.
 	longMark = "\x80\x00"
@@ -191,7 +207,10 @@ const (
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit) | flag(v.Deal != nil, legBit)
-		if out = append(v.Append(out), reason); len(v.Terms) > 0 {
+		if out = v.Append(out); v.Attachments != nil || v.ResultAttachments != nil {
+			out = v.ResultAttachments.Append(v.Attachments.Append(append(out, attachedMark)))
+		}
+		if out = append(out, reason); len(v.Terms) > 0 {
 			out = append(codec.AppendBytes(append(out, termsMark...), v.Terms), v.Deal...)
 		} else if reason >= byte(contract.Pending) {
 			out = append(append(out, longMark...), v.Deal...)
@@ -203,6 +222,10 @@ func (v *Verdict) AppendTo(section []byte) []byte {
 // ReadVerdict decodes one record, without its length.
 func ReadVerdict(r *codec.Reader) Verdict {
 	place, reason := ReadPlace(r), r.Byte()
+	var attachments, ofResult document.Refs
+	if reason == attachedMark {
+		attachments, ofResult, reason = document.ReadRefs(r), document.ReadRefs(r), r.Byte()
+	}
 	var deal, terms []byte
 	if reason >= byte(contract.Pending) {
 		if mark := string(r.Take(uint64(len(longMark)))); mark == termsMark && reason&legBit != 0 {
@@ -217,7 +240,7 @@ func ReadVerdict(r *codec.Reader) Verdict {
 		deal = r.Take(uint64(len(route.Hash{})))
 	}
 	bare := contract.Reason(reason &^ (wasPendingBit | legBit))
-	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal, terms}
+	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal, terms, attachments, ofResult}
 }
 
 // Verdicts decodes a section.
@@ -287,6 +310,9 @@ const (
 	// LongCalls is a LongList. It needs rules 6.
 	LongCalls
 )
+
+// Documents says that the block has left work for the gateways that keep documents. It needs rules 7.
+const Documents NoticeKind = 45
 
 // Notice is an event that concerns no single call. All before Backlog are rare, and for operators.
 type Notice struct {

@@ -57,6 +57,13 @@ const (
 	Proposed
 )
 
+const (
+	// Erased means that the service's copy of a document is.
+	Erased Code = 45 + iota
+	// InUse means that a document cannot be erased yet.
+	InUse
+)
+
 // Refusal reports whether the operation was refused.
 func (c Code) Refusal() bool { return c >= Conflict }
 

@@ -44,6 +44,15 @@ const (
 	DealTermsBytes = 1 << 10
 )
 
+// Documents (A1).
+const (
+	DocumentBytes = 1 << 30
+	// Attachments bounds those of one call, leg or result.
+	Attachments = 16
+	// PeerWants bounds the documents that one peer's calls may be waiting for.
+	PeerWants = 4096
+)
+
 // Timers (L6).
 const (
 	TimerDelay    = 366 * 24 * time.Hour

@@ -48,6 +48,8 @@ type Proof struct {
 	Record   []byte `json:"record"`
 	// Parent, if it is disclosed, is the salted parent whose hash is in Record.
 	Parent []byte `json:"parent,omitempty"`
+	// Salts, by ID, let a file be checked against a document that the record names. An erased one has none.
+	Salts map[string][]byte `json:"salts,omitempty"`
 }
 
 // Trust is what the verifier knows beforehand about the proof's ledger.
@@ -87,6 +89,7 @@ func (p *Proven) Sent(payloads ...[]byte) bool {
 	default:
 		return false
 	}
+	op.Attachments = p.Attachments
 	return op.ContentDigest() == p.Digest
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -62,6 +63,9 @@ type Change struct {
 	Upgrade *Upgrade  `json:"upgrade,omitempty"`
 	SetPace *PacePlan `json:"set_pace,omitempty"`
 	Waive   *Waiver   `json:"waive,omitempty"`
+	// SetDocumentQuota and SetDocumentPeriod each change one entry of their maps.
+	SetDocumentQuota  *DocumentQuota  `json:"set_document_quota,omitempty"`
+	SetDocumentPeriod *DocumentPeriod `json:"set_document_period,omitempty"`
 	// Settle closes the routes with a peer that is gone for good (R29).
 	Settle *Settlement `json:"settle,omitempty"`
 	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
@@ -112,6 +116,9 @@ type OrderID struct {
 
 // Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
+	if c.SetDocumentQuota != nil || c.SetDocumentPeriod != nil {
+		return document.Rules
+	}
 	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
 		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
 		return AdminRules
@@ -200,6 +207,10 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Approvals = change.SetApprovals
 	case change.SetKeyWindowS != 0:
 		next.KeyWindowS = change.SetKeyWindowS
+	case change.SetDocumentQuota != nil:
+		err = next.setDocumentQuota(*change.SetDocumentQuota)
+	case change.SetDocumentPeriod != nil:
+		err = next.setDocumentPeriod(*change.SetDocumentPeriod)
 	case change.RemoveRelay != "":
 		next.Relays, err = remove(r.Relays, change.RemoveRelay)
 	case change.RemoveGateway != "":

@@ -67,6 +67,9 @@ type Registry struct {
 	VoidOrders []OrderID `json:"void_orders,omitempty"`
 	// KeyWindowS is DefaultKeyWindowS if zero.
 	KeyWindowS int64 `json:"key_window_s,omitempty"`
+	// DocumentQuotas are by peer, and KeepDocumentsMs has the period of each service that has one.
+	DocumentQuotas  map[string]uint64 `json:"document_quotas,omitempty"`
+	KeepDocumentsMs map[string]int64  `json:"keep_documents_ms,omitempty"`
 	// Versions are those that the genesis or an upgrade has named. InForce adds the rest.
 	Versions Versions `json:"versions,omitzero"`
 	// Upgrade is planned, and has not yet taken effect.

@@ -35,6 +35,10 @@ func (c Change) Subject(ledger string) string {
 		return "the endorsers"
 	case c.SetKeyWindowS != 0:
 		return "the key window"
+	case c.SetDocumentQuota != nil:
+		return "the document quota of " + c.SetDocumentQuota.Peer
+	case c.SetDocumentPeriod != nil:
+		return "the documents of " + c.SetDocumentPeriod.Service
 	case c.RetireKey:
 		return "the encryption key"
 	case c.Upgrade != nil:

@@ -29,6 +29,9 @@ const (
 	ReadsDealTerms
 )
 
+// ReadsDocuments is for messages that have a parcel, and those of kind Release.
+const ReadsDocuments Features = 1 << 10
+
 // Has reports whether the set includes all of another.
 func (f Features) Has(wanted Features) bool { return f&wanted == wanted }
 

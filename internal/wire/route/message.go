@@ -3,6 +3,7 @@ package route
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -64,9 +65,17 @@ const (
 	Word
 )
 
+const (
+	// Release has the ticket of a result's document that its sender no longer needs.
+	Release Kind = 0x2d
+	// attached and an encoded document.Parcel come before a call, receipt or ending that has one. These two are for
+	// ReadsDocuments.
+	attached = 0x2e
+)
+
 // namesCall is false for the kinds that concern a whole route.
 func (k Kind) namesCall() bool {
-	return k != Rotation && k != Terms && k != Backlog && k != Load && k != Word
+	return k != Rotation && k != Terms && k != Backlog && k != Load && k != Word && k != Release
 }
 
 // MaxMessageOverhead bounds what a message adds to its Body in a segment: length, kind, pair, index and deadline.
@@ -85,10 +94,15 @@ type Message struct {
 	Reason contract.Reason
 	// Body is a call's payload, a receipt's result, or the encoding of what another kind carries.
 	Body []byte
+	// Parcel is an encoded document.Parcel, or nil. It counts as part of the Body in the terms.
+	Parcel []byte
 }
 
 // AppendHead encodes all of the message but its Body, which follows with no length.
 func (m *Message) AppendHead(out []byte) []byte {
+	if m.Parcel != nil {
+		out = codec.AppendBytes(append(out, attached), m.Parcel)
+	}
 	first := m.Kind
 	if m.Leg {
 		first = legCall
@@ -109,6 +123,23 @@ func (m *Message) AppendHead(out []byte) []byte {
 	return out
 }
 
+// ParcelBytes is what an encoded parcel adds to a message.
+func ParcelBytes(parcel []byte) uint64 {
+	if parcel == nil {
+		return 0
+	}
+	return 3 + uint64(len(parcel))
+}
+
+// Documents are those of the message's parcel.
+func (m *Message) Documents() document.Refs {
+	if m.Parcel == nil {
+		return nil
+	}
+	parcel, _ := document.DecodeParcel(m.Parcel) // ReadMessage has checked it.
+	return parcel.Refs
+}
+
 // AppendTo adds the message, after its length, to a segment's body.
 func (m *Message) AppendTo(segment []byte) []byte {
 	var scratch [MaxMessageOverhead]byte
@@ -121,6 +152,13 @@ func (m *Message) AppendTo(segment []byte) []byte {
 func ReadMessage(segment *codec.Reader) Message {
 	r := codec.NewReader(segment.Bytes())
 	m := Message{Kind: Kind(r.Byte())}
+	if m.Kind == attached {
+		m.Parcel, m.Kind = r.Bytes(), Kind(r.Byte())
+		takesOne := m.Kind == Call || m.Kind == longCall || m.Kind == legCall || m.Kind == Receipt || m.Kind == Ending
+		if _, err := document.DecodeParcel(m.Parcel); err != nil || !takesOne {
+			r.Fail()
+		}
+	}
 	if m.Kind == longCall || m.Kind == legCall {
 		m.Kind, m.Long, m.Leg = Call, true, m.Kind == legCall
 	}
@@ -139,6 +177,8 @@ func ReadMessage(segment *codec.Reader) Message {
 		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Failed))), r.Rest()
 	case Rotation, Terms, Backlog, Load, Word:
 		m.Body = r.Rest()
+	case Release:
+		m.Body = r.Take(uint64(len(document.Ticket{})))
 	case Cancel:
 	default:
 		r.Fail()

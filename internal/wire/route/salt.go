@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 )
 
 const (
@@ -28,6 +29,7 @@ const (
 	saltOfVerdict
 	saltOfParent
 	saltOfLeg
+	saltOfParcel
 )
 
 func (s *Seed) appendSalt(out []byte, use byte, position uint64) []byte {
@@ -60,6 +62,12 @@ func (s *Seed) SaltParent(parent []byte, position uint64) []byte {
 func (s *Seed) LegSalt(place []byte) []byte {
 	sum := sha256.Sum256(append(s.appendSalt(nil, saltOfLeg, 0), place...))
 	return sum[:SaltBytes]
+}
+
+// ParcelSecret is that of the call or result at an encoded place.
+func (s *Seed) ParcelSecret(place []byte) document.Secret {
+	sum := sha256.Sum256(append(s.appendSalt(nil, saltOfParcel, 0), place...))
+	return document.Secret(sum[:])
 }
 
 // Conceal makes a digest of the ledger's state fit for a statement.

@@ -60,7 +60,7 @@ func NewSession(signer [ed25519.PublicKeySize]byte, now time.Time) Session {
 	session := Session{Signer: signer}
 	_, _ = rand.Read(session.ID[:8]) // never fails
 	binary.BigEndian.PutUint64(session.ID[8:], uint64(now.UnixMilli()))
-	return session
+	return session.Marked()
 }
 
 // SessionDate is the date for a new session on a ledger whose last block has this time. A ledger that is ahead of

@@ -69,13 +69,13 @@ func (op *Op) PayloadBytes() (size int) {
 	return size
 }
 
-// ContentDigest is that of a Send, with a deal's terms.
+// ContentDigest is that of a Send, with its attachments and a deal's terms.
 func (op *Op) ContentDigest() route.Hash {
 	content := op.Body
 	if len(op.Terms) > 0 {
 		content = append(codec.AppendBytes([]byte(termsDomain), op.Terms), content...)
 	}
-	return ContentDigest(op.Peer, op.Lane, content)
+	return ContentDigest(op.Peer, op.Lane, op.withAttachments(content))
 }
 
 func (op *Op) checkTerms() error {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -67,6 +68,7 @@ const sendInSeries = 0x20
 // Op is one operation of a batch.
 type Op struct {
 	Kind   Kind
+	Action Action
 	Lane   uint8
 	Accept bool
 	// Oversized stands for an accepting vote's result that no transaction could hold.
@@ -92,6 +94,8 @@ type Op struct {
 	// Terms are what every leg of a deal sees.
 	Terms []byte
 	Votes []Cast
+	// Attachments has a list for each leg of a deal, and one for any other Send, a Vote or a Complete.
+	Attachments document.Lists
 	// Digest is a Send's ContentDigest. Parse fills it in.
 	Digest route.Hash
 }
@@ -101,9 +105,16 @@ func (op *Op) Validate() error {
 	if size := op.PayloadBytes(); size > limit.PayloadBytes {
 		return fmt.Errorf("%d bytes is over the limit of %d for a payload or result", size, limit.PayloadBytes)
 	}
+	if err := op.checkAttachments(); err != nil {
+		return err
+	}
 	switch op.Kind {
 	case Admin:
 		return nil
+	case Document:
+		if err := op.checkDocument(); err != nil {
+			return err
+		}
 	case Send:
 		if op.Timeout < 0 || op.Timeout > limit.Timeout {
 			return errors.New("the timeout must be between 0 and 7 days")
@@ -165,7 +176,7 @@ func checkKey(key string) error {
 // MaxSize bounds the operation's share of a batch's encoding.
 func (op *Op) MaxSize() int {
 	size := 32 + len(op.Series) + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
-		len(op.Peer.Service) + len(op.Body) + len(op.Terms)
+		len(op.Peer.Service) + len(op.Body) + len(op.Terms) + op.Attachments.MaxSize()
 	for i := range op.Votes {
 		size += op.Votes[i].MaxSize()
 	}
@@ -173,6 +184,9 @@ func (op *Op) MaxSize() int {
 }
 
 func (op *Op) append(out []byte) []byte {
+	if lists := op.attached(); lists != nil {
+		out = lists.Append(append(out, attachedPrefix))
+	}
 	if op.Kind == Send && len(op.Terms) > 0 {
 		out = codec.AppendBytes(append(out, termsPrefix), op.Terms)
 	} else if op.Kind == Send && op.Deal {
@@ -202,6 +216,8 @@ func (op *Op) append(out []byte) []byte {
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
+	case Document:
+		out = op.appendDocument(out)
 	}
 	return out
 }
@@ -211,7 +227,15 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix || op.Kind == dealPrefix || op.Kind == termsPrefix {
+	if first := Kind(r.Byte()); first == attachedPrefix {
+		op.readAttached(r)
+	} else {
+		op.readAfter(first, r)
+	}
+}
+
+func (op *Op) readAfter(first Kind, r *codec.Reader) {
+	if op.Kind = first; op.Kind == longPrefix || op.Kind == dealPrefix || op.Kind == termsPrefix {
 		if op.Deal = op.Kind != longPrefix; op.Kind == termsPrefix {
 			if op.Terms = r.Bytes(); len(op.Terms) == 0 || len(op.Terms) > limit.DealTermsBytes {
 				r.Fail()
@@ -247,6 +271,8 @@ func (op *Op) read(r *codec.Reader) {
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)
+	case Document:
+		op.readDocument(r)
 	default:
 		r.Fail()
 	}

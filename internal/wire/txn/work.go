@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -28,6 +29,9 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
+	if op.Kind == Document || op.attached() != nil {
+		return document.Rules
+	}
 	onTerms := op.OnTerms || slices.ContainsFunc(op.Votes, func(c Cast) bool { return c.Answer.OnTerms() })
 	if onTerms || len(op.Terms) > 0 {
 		return DealTermsRules
@@ -93,28 +97,30 @@ type Cast struct {
 	Answer Answer
 	// Result is the call's, or the reason for refusing it.
 	Result []byte
+	// Attachments go with the result.
+	Attachments document.Refs
 }
 
 // MaxSize bounds the vote's share of a Ballot's encoding.
-func (c *Cast) MaxSize() int { return 16 + len(c.Result) }
+func (c *Cast) MaxSize() int { return 15 + len(c.Result) + c.Attachments.MaxSize() }
 
 // Cast is the one vote of a Vote.
 func (op *Op) Cast() Cast {
 	switch {
 	case op.Deal && op.OnTerms:
-		return Cast{op.Index, PreparesOnTerms, nil}
+		return Cast{Index: op.Index, Answer: PreparesOnTerms}
 	case op.Long && op.OnTerms:
-		return Cast{op.Index, DefersOnTerms, nil}
+		return Cast{Index: op.Index, Answer: DefersOnTerms}
 	case op.Deal:
-		return Cast{op.Index, Prepares, nil}
+		return Cast{Index: op.Index, Answer: Prepares}
 	case op.Long:
-		return Cast{op.Index, Defers, nil}
+		return Cast{Index: op.Index, Answer: Defers}
 	case !op.Accept:
-		return Cast{op.Index, Refuses, op.Body}
+		return Cast{Index: op.Index, Answer: Refuses, Result: op.Body}
 	case op.Oversized:
-		return Cast{op.Index, AcceptsOversized, op.Body}
+		return Cast{Index: op.Index, Answer: AcceptsOversized, Result: op.Body}
 	}
-	return Cast{op.Index, Accepts, op.Body}
+	return Cast{Index: op.Index, Answer: Accepts, Result: op.Body, Attachments: op.Attachments.At(0)}
 }
 
 func (op *Op) checkWork() error {
@@ -192,6 +198,6 @@ func (op *Op) readWork(r *codec.Reader) {
 	}
 	op.Votes = make([]Cast, r.UpTo(BallotVotes))
 	for i := range op.Votes {
-		op.Votes[i] = Cast{r.Uint(), ReadAnswer(r), r.Bytes()}
+		op.Votes[i] = Cast{Index: r.Uint(), Answer: ReadAnswer(r), Result: r.Bytes()}
 	}
 }

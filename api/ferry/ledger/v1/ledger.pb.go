@@ -3103,10 +3103,12 @@ func (x *Validators) GetDoubleSigners() []string {
 type InboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A worker's service, without the ledger's name.
-	Service       string       `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Pairs         []*InboxRead `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Service string       `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Pairs   []*InboxRead `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// Without this, calls that have attachments are left out.
+	ReadsAttachments bool `protobuf:"varint,45,opt,name=reads_attachments,json=readsAttachments,proto3" json:"reads_attachments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InboxRequest) Reset() {
@@ -3151,6 +3153,13 @@ func (x *InboxRequest) GetPairs() []*InboxRead {
 		return x.Pairs
 	}
 	return nil
+}
+
+func (x *InboxRequest) GetReadsAttachments() bool {
+	if x != nil {
+		return x.ReadsAttachments
+	}
+	return false
 }
 
 // InboxRead asks for a pair's undecided calls after an index, or for its first if the pair's round is another.
@@ -3832,11 +3841,354 @@ func (x *EvidenceResponse) GetAttestedUnixMs() int64 {
 	return 0
 }
 
+// DocumentsRequest asks for each thing whose field is set.
+type DocumentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With an `id`, that service's record of the document. Alone, whether the service is enrolled.
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Id      []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The loan under a ticket.
+	Ticket []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A page of the wants, and one of the erasures, from these numbers on. Both count from 1.
+	WantsFrom    uint64 `protobuf:"varint,4,opt,name=wants_from,json=wantsFrom,proto3" json:"wants_from,omitempty"`
+	ErasuresFrom uint64 `protobuf:"varint,5,opt,name=erasures_from,json=erasuresFrom,proto3" json:"erasures_from,omitempty"`
+	// The want of this number.
+	Want uint64 `protobuf:"varint,6,opt,name=want,proto3" json:"want,omitempty"`
+	// The services that have a document which is past its period at this time.
+	ExpiredByUnixMs int64 `protobuf:"varint,7,opt,name=expired_by_unix_ms,json=expiredByUnixMs,proto3" json:"expired_by_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DocumentsRequest) Reset() {
+	*x = DocumentsRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentsRequest) ProtoMessage() {}
+
+func (x *DocumentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentsRequest.ProtoReflect.Descriptor instead.
+func (*DocumentsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *DocumentsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DocumentsRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *DocumentsRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *DocumentsRequest) GetWantsFrom() uint64 {
+	if x != nil {
+		return x.WantsFrom
+	}
+	return 0
+}
+
+func (x *DocumentsRequest) GetErasuresFrom() uint64 {
+	if x != nil {
+		return x.ErasuresFrom
+	}
+	return 0
+}
+
+func (x *DocumentsRequest) GetWant() uint64 {
+	if x != nil {
+		return x.Want
+	}
+	return 0
+}
+
+func (x *DocumentsRequest) GetExpiredByUnixMs() int64 {
+	if x != nil {
+		return x.ExpiredByUnixMs
+	}
+	return 0
+}
+
+type DocumentsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Some service is enrolled.
+	InUse    bool `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	Enrolled bool `protobuf:"varint,3,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
+	// The document is the service's, and some call or result has had it.
+	Held    bool        `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Wanted  bool        `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Erasure *v1.Erasure `protobuf:"bytes,6,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	Loan    *Transfer   `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
+	Wants   []*Transfer `protobuf:"bytes,8,rep,name=wants,proto3" json:"wants,omitempty"`
+	// The number from which to read on, and whether there may be more there already.
+	NextWant      uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
+	MoreWants     bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
+	Erasures      []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	LastErasure   uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
+	Expired       []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentsResponse) Reset() {
+	*x = DocumentsResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentsResponse) ProtoMessage() {}
+
+func (x *DocumentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentsResponse.ProtoReflect.Descriptor instead.
+func (*DocumentsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *DocumentsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *DocumentsResponse) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
+}
+
+func (x *DocumentsResponse) GetEnrolled() bool {
+	if x != nil {
+		return x.Enrolled
+	}
+	return false
+}
+
+func (x *DocumentsResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *DocumentsResponse) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
+func (x *DocumentsResponse) GetErasure() *v1.Erasure {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetLoan() *Transfer {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetWants() []*Transfer {
+	if x != nil {
+		return x.Wants
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetNextWant() uint64 {
+	if x != nil {
+		return x.NextWant
+	}
+	return 0
+}
+
+func (x *DocumentsResponse) GetMoreWants() bool {
+	if x != nil {
+		return x.MoreWants
+	}
+	return false
+}
+
+func (x *DocumentsResponse) GetErasures() []*v1.Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetLastErasure() uint64 {
+	if x != nil {
+		return x.LastErasure
+	}
+	return 0
+}
+
+func (x *DocumentsResponse) GetExpired() []string {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+// Transfer is a loan to a peer, or a want of a peer's document.
+type Transfer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Number  uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Peer    string                 `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	Id      []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Size    uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Secret  []byte                 `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
+	// A result's document that waits for room in the peer's quota.
+	OverQuota     bool   `protobuf:"varint,7,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	Trouble       string `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Transfer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Transfer) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Transfer) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Transfer) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Transfer) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Transfer) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Transfer) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
+}
+
+func (x *Transfer) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 var File_ferry_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"X\n" +
+	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x18ferry/v1/documents.proto\x1a\x15ferry/v1/status.proto\"X\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
 	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\x9c\x02\n" +
@@ -4069,10 +4421,11 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\asigning\x18\x02 \x01(\x04R\asigning\x12\x1d\n" +
 	"\n" +
 	"idle_nodes\x18\x03 \x03(\tR\tidleNodes\x12%\n" +
-	"\x0edouble_signers\x18\x04 \x03(\tR\rdoubleSigners\"Z\n" +
+	"\x0edouble_signers\x18\x04 \x03(\tR\rdoubleSigners\"\x87\x01\n" +
 	"\fInboxRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
-	"\x05pairs\x18\x02 \x03(\v2\x1a.ferry.ledger.v1.InboxReadR\x05pairs\"q\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x1a.ferry.ledger.v1.InboxReadR\x05pairs\x12+\n" +
+	"\x11reads_attachments\x18- \x01(\bR\x10readsAttachments\"q\n" +
 	"\tInboxRead\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -4117,7 +4470,42 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12(\n" +
-	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05*T\n" +
+	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd9\x01\n" +
+	"\x10DocumentsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12\x1d\n" +
+	"\n" +
+	"wants_from\x18\x04 \x01(\x04R\twantsFrom\x12#\n" +
+	"\rerasures_from\x18\x05 \x01(\x04R\ferasuresFrom\x12\x12\n" +
+	"\x04want\x18\x06 \x01(\x04R\x04want\x12+\n" +
+	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\"\xbf\x03\n" +
+	"\x11DocumentsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x15\n" +
+	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x1a\n" +
+	"\benrolled\x18\x03 \x01(\bR\benrolled\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x16\n" +
+	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12+\n" +
+	"\aerasure\x18\x06 \x01(\v2\x11.ferry.v1.ErasureR\aerasure\x12-\n" +
+	"\x04loan\x18\a \x01(\v2\x19.ferry.ledger.v1.TransferR\x04loan\x12/\n" +
+	"\x05wants\x18\b \x03(\v2\x19.ferry.ledger.v1.TransferR\x05wants\x12\x1b\n" +
+	"\tnext_want\x18\t \x01(\x04R\bnextWant\x12\x1d\n" +
+	"\n" +
+	"more_wants\x18\n" +
+	" \x01(\bR\tmoreWants\x12-\n" +
+	"\berasures\x18\v \x03(\v2\x11.ferry.v1.ErasureR\berasures\x12!\n" +
+	"\flast_erasure\x18\f \x01(\x04R\vlastErasure\x12\x18\n" +
+	"\aexpired\x18\r \x03(\tR\aexpired\"\xc5\x01\n" +
+	"\bTransfer\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18\a \x01(\bR\toverQuota\x12\x18\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble*T\n" +
 	"\bInterest\x12\x18\n" +
 	"\x14INTEREST_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INTEREST_PROGRESS\x10\x01\x12\x17\n" +
@@ -4154,7 +4542,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
-	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\xba\v\n" +
+	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\x8e\f\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
@@ -4174,7 +4562,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
 	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponse\x12O\n" +
 	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponse\x12O\n" +
-	"\bAdminLog\x12 .ferry.ledger.v1.AdminLogRequest\x1a!.ferry.ledger.v1.AdminLogResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
+	"\bAdminLog\x12 .ferry.ledger.v1.AdminLogRequest\x1a!.ferry.ledger.v1.AdminLogResponse\x12R\n" +
+	"\tDocuments\x12!.ferry.ledger.v1.DocumentsRequest\x1a\".ferry.ledger.v1.DocumentsResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ferry_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -4189,7 +4578,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -4246,13 +4635,17 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*AdminLogResponse)(nil),  // 52: ferry.ledger.v1.AdminLogResponse
 	(*EvidenceRequest)(nil),   // 53: ferry.ledger.v1.EvidenceRequest
 	(*EvidenceResponse)(nil),  // 54: ferry.ledger.v1.EvidenceResponse
-	nil,                       // 55: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	(*v1.Pair)(nil),           // 56: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 57: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 58: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 59: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 60: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 61: ferry.v1.WaitingCall
+	(*DocumentsRequest)(nil),  // 55: ferry.ledger.v1.DocumentsRequest
+	(*DocumentsResponse)(nil), // 56: ferry.ledger.v1.DocumentsResponse
+	(*Transfer)(nil),          // 57: ferry.ledger.v1.Transfer
+	nil,                       // 58: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	(*v1.Pair)(nil),           // 59: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 60: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 61: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 62: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 63: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 64: ferry.v1.WaitingCall
+	(*v1.Erasure)(nil),        // 65: ferry.v1.Erasure
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -4270,69 +4663,75 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	2,  // 12: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	22, // 13: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
 	23, // 14: ferry.ledger.v1.Block.timing:type_name -> ferry.ledger.v1.Timing
-	55, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	56, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	58, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	59, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	26, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	57, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	56, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	58, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	58, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
-	59, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	58, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	60, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	59, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	61, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	61, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
+	62, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	61, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
 	38, // 24: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
 	37, // 25: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	60, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	63, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
 	42, // 27: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
 	41, // 28: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
 	3,  // 29: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
 	44, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	56, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	59, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
 	46, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	58, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	61, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	5,  // 35: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 36: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 37: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 38: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 39: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 40: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 41: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 42: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 43: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 44: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 45: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 46: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 47: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 48: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 49: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 50: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	49, // 51: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	53, // 52: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	51, // 53: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	6,  // 54: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 55: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 56: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 57: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 58: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 59: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 60: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 61: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 62: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 63: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 64: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 65: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 66: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 67: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 68: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 69: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	50, // 70: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	54, // 71: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	52, // 72: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	61, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	64, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	65, // 35: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
+	57, // 36: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
+	57, // 37: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
+	65, // 38: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
+	5,  // 39: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 40: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 41: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 42: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 43: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 44: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 45: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 46: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 47: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 48: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 49: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 50: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 51: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 52: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 53: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 54: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	49, // 55: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	53, // 56: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	51, // 57: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	55, // 58: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
+	6,  // 59: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 60: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 61: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 62: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 63: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 64: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 65: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 66: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 67: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 68: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 69: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 70: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 71: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 72: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 73: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 74: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	50, // 75: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	54, // 76: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	52, // 77: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	56, // 78: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
+	59, // [59:79] is the sub-list for method output_type
+	39, // [39:59] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -4346,7 +4745,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

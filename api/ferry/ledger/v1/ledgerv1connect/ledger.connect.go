@@ -63,6 +63,8 @@ const (
 	LedgerServiceEvidenceProcedure = "/ferry.ledger.v1.LedgerService/Evidence"
 	// LedgerServiceAdminLogProcedure is the procedure name of the LedgerService's AdminLog RPC.
 	LedgerServiceAdminLogProcedure = "/ferry.ledger.v1.LedgerService/AdminLog"
+	// LedgerServiceDocumentsProcedure is the procedure name of the LedgerService's Documents RPC.
+	LedgerServiceDocumentsProcedure = "/ferry.ledger.v1.LedgerService/Documents"
 )
 
 var (
@@ -199,6 +201,13 @@ var (
 			Procedure:  LedgerServiceAdminLogProcedure,
 		}
 	})
+	ledgerServiceDocumentsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Documents"),
+			Procedure:  LedgerServiceDocumentsProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the ferry.ledger.v1.LedgerService service.
@@ -237,6 +246,8 @@ type LedgerServiceClient interface {
 	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
 	// AdminLog reads the admins' acts, in order.
 	AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error)
+	// Documents reads what the state says of documents, for the gateways that keep them.
+	Documents(context.Context, *v1.DocumentsRequest) (*v1.DocumentsResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the ferry.ledger.v1.LedgerService service.
@@ -357,6 +368,8 @@ type LedgerServiceHandler interface {
 	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
 	// AdminLog reads the admins' acts, in order.
 	AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error)
+	// Documents reads what the state says of documents, for the gateways that keep them.
+	Documents(context.Context, *v1.DocumentsRequest) (*v1.DocumentsResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the ferry.ledger.v1.LedgerService implementation on
@@ -383,6 +396,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: ledgerServiceEvidenceSpec(), Handler: adapter.evidence},
 		connect.Method{Spec: ledgerServiceAdminLogSpec(), Handler: adapter.adminLog},
+		connect.Method{Spec: ledgerServiceDocumentsSpec(), Handler: adapter.documents},
 	)
 }
 
@@ -517,6 +531,10 @@ func (UnimplementedLedgerServiceHandler) Evidence(context.Context, *v1.EvidenceR
 
 func (UnimplementedLedgerServiceHandler) AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.AdminLog is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Documents(context.Context, *v1.DocumentsRequest) (*v1.DocumentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Documents is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -670,6 +688,14 @@ func (c *ledgerServiceClient) Evidence(ctx context.Context, req *v1.EvidenceRequ
 func (c *ledgerServiceClient) AdminLog(ctx context.Context, req *v1.AdminLogRequest) (*v1.AdminLogResponse, error) {
 	var res v1.AdminLogResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceAdminLogSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Documents(ctx context.Context, req *v1.DocumentsRequest) (*v1.DocumentsResponse, error) {
+	var res v1.DocumentsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceDocumentsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -883,6 +909,18 @@ func (h ledgerServiceHandler) adminLog(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.AdminLog(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) documents(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.DocumentsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Documents(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,206 @@
+package broker
+
+import (
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// The bytes of documents are in a store that only gateways reach. The state says which a service has, which calls use
+// them, and which are erased, so that a call and an erasure cannot both succeed (A1 to A5). See journal/documents.md.
+
+// A record under tagDocuments has one of these as its second byte.
+const (
+	bookRecord     = 'b' // the ledger's counters
+	shelfRecord    = 's' // service: it is enrolled, and the bounds of its queue of rests
+	restRecord     = 'r' // service, position: a document whose last call had ended at some time
+	copyRecord     = 'd' // service, ID
+	erasureRecord  = 'e' // number
+	useRecord      = 'u' // pair, index: the documents of an open call
+	loanRecord     = 'l' // ticket
+	wantRecord     = 'w' // number
+	wantPageRecord = 'p' // page: which of its numbers are wants
+	awaitingRecord = 'a' // pair: its calls that lack a document
+	chargeRecord   = 't' // peer: what counts against its quota
+)
+
+func documentKey(record byte, owner []byte) []byte {
+	return append([]byte{tagDocuments, record}, owner...)
+}
+
+func numberedDocumentKey(record byte, owner []byte, number uint64) []byte {
+	return new(keys).numbered(tagDocuments, append([]byte{record}, owner...), number)
+}
+
+func (s *settings) hasDocuments() bool { return s.versions.Rules >= document.Rules }
+
+// book is the ledger's own record.
+type book struct {
+	// inUse says that some service is enrolled.
+	inUse bool
+	// wants and erasures are the last numbers given. No want is on a page before firstPage.
+	wants, firstPage, erasures uint64
+	// awaiting counts the pairs with a call that lacks a document.
+	awaiting uint64
+}
+
+func (s *state) book() *book {
+	if s.documents == nil {
+		if s.documents = new(book); s.settings.hasDocuments() {
+			r := codec.NewReader(s.reader.Get(documentKey(bookRecord, nil)))
+			*s.documents = book{r.Len() > 0, r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+		}
+	}
+	return s.documents
+}
+
+func (b *Block) editBook(edit func(*book)) {
+	k := b.book()
+	edit(k)
+	b.store.Set(documentKey(bookRecord, nil), codec.AppendUints(nil, k.wants, k.firstPage, k.erasures, k.awaiting))
+}
+
+// tellGateways has the block's one notice made.
+func (b *Block) tellGateways() {
+	if !b.toldOfDocuments {
+		b.toldOfDocuments = true
+		b.notice(event.Documents, "", "")
+	}
+}
+
+// shelf is the record of a service that has had documents. Its rests are in the order of their times.
+type shelf struct{ head, tail uint64 }
+
+func (s *state) shelf(service string) (_ shelf, enrolled bool) {
+	r := codec.NewReader(s.reader.Get(documentKey(shelfRecord, []byte(service))))
+	enrolled = r.Len() > 0
+	return shelf{r.Uint(), r.Uint()}, enrolled
+}
+
+func (b *Block) setShelf(service string, s shelf) {
+	b.store.Set(documentKey(shelfRecord, []byte(service)), codec.AppendUints(nil, s.head, s.tail))
+}
+
+func (b *Block) enrolService(service string) {
+	if _, enrolled := b.shelf(service); !enrolled {
+		b.setShelf(service, shelf{})
+		b.editBook(func(k *book) { k.inUse = true })
+		b.tellGateways()
+	}
+}
+
+// refuseUnaware turns down what a gateway that knows of no attachments sends for a service that may have meant some.
+// That gateway would have dropped them from the request (A2).
+func (b *Block) refuseUnaware(session txn.Session, op *txn.Op) (refusal event.Result) {
+	mayAttach := op.Kind == txn.Send || op.Kind == txn.Vote || op.Kind == txn.Ballot || op.Kind == txn.Complete
+	if session.KnowsAttachments() || !mayAttach || !b.book().inUse {
+		return refusal
+	}
+	if _, enrolled := b.shelf(op.Service); enrolled {
+		return refuse(event.Rejected, "service %s has documents, which this gateway is too old to attach: upgrade it",
+			op.Service)
+	}
+	return refusal
+}
+
+// copyOf is the record of a service's copy of a document. It is kept for good.
+type copyOf struct {
+	service string
+	id      document.ID
+	// size is zero until a call has named the copy, or it has arrived.
+	size uint64
+	// calls counts the open ones that have it, and wants its transfers from peers.
+	calls, wants uint64
+	// loans counts the results whose callers have yet to fetch it. They keep it from erasure until lentUntilMs.
+	loans       uint64
+	lentUntilMs int64
+	// restsMs is when its last call ended.
+	restsMs int64
+	// sender is the peer whose quota it counts against, if any.
+	sender string
+	// erasure is a number in the log, or zero.
+	erasure uint64
+}
+
+func copyKey(service string, id document.ID) []byte {
+	return documentKey(copyRecord, append(codec.AppendBytes(nil, service), id[:]...))
+}
+
+func (s *state) copyOf(service string, id document.ID) copyOf {
+	stored := s.reader.Get(copyKey(service, id))
+	if stored == nil {
+		return copyOf{service: service, id: id}
+	}
+	r := codec.NewReader(stored)
+	c := copyOf{service, id, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Int(), r.Text(), r.Uint()}
+	mustDecode("document", r.Done())
+	return c
+}
+
+func (c *copyOf) held() bool { return c.size > 0 && c.erasure == 0 }
+
+func (b *Block) editCopy(service string, id document.ID, edit func(*copyOf)) {
+	b.enrolService(service)
+	c := b.copyOf(service, id)
+	edit(&c)
+	key := copyKey(service, id)
+	if c == (copyOf{service: service, id: id}) {
+		b.store.Delete(key) // It was wanted, and never came.
+		return
+	}
+	out := codec.AppendUints(nil, c.size, c.calls, c.wants, c.loans, uint64(c.lentUntilMs), uint64(c.restsMs))
+	b.store.Set(key, codec.AppendUints(codec.AppendBytes(out, c.sender), c.erasure))
+}
+
+// rest begins a copy's period, unless a call has it. Each rest is queued, so that a period that is set later covers it.
+func (b *Block) rest(c *copyOf) {
+	if c.calls > 0 || !c.held() || c.restsMs == b.clockMs {
+		return
+	}
+	s, _ := b.shelf(c.service)
+	c.restsMs = b.clockMs
+	b.store.Set(restKey(c.service, s.tail), append(codec.AppendUints(nil, uint64(c.restsMs)), c.id[:]...))
+	b.setShelf(c.service, shelf{s.head, s.tail + 1})
+}
+
+func restKey(service string, position uint64) []byte {
+	return numberedDocumentKey(restRecord, codec.AppendBytes(nil, service), position)
+}
+
+// firstRest returns the service's oldest rest if that has lasted its period at some time.
+func (s *state) firstRest(service string, nowMs int64) (id document.ID, sinceMs int64, over bool) {
+	keepMs := s.settings.KeepDocumentsMs[service]
+	queue, _ := s.shelf(service)
+	if keepMs == 0 || queue.head == queue.tail {
+		return id, 0, false
+	}
+	r := codec.NewReader(s.reader.Get(restKey(service, queue.head)))
+	sinceMs, id = r.Int(), r.Hash()
+	mustDecode("document's rest", r.Done())
+	return id, sinceMs, sinceMs+keepMs <= nowMs
+}
+
+// lendingMs is how long a caller that does not fetch a result's document can keep it from erasure.
+var lendingMs = limit.Timeout.Milliseconds()
+
+func (c *copyOf) isLent(nowMs int64) bool { return c.loans > 0 && nowMs < c.lentUntilMs }
+
+// takeDocument runs an operation of that kind.
+func (b *Block) takeDocument(op *txn.Op) event.Result {
+	if b.service(op.Service) == nil {
+		return b.unknownService(op.Service)
+	}
+	switch op.Action {
+	case txn.Erase, txn.Sweep:
+		return b.takeErasure(op)
+	case txn.Expire:
+		b.expire(op.Service)
+	case txn.Enrol:
+		b.enrolService(op.Service)
+	default:
+		return b.takeNews(op)
+	}
+	return event.Result{Code: event.Done}
+}

@@ -1,0 +1,86 @@
+package broker
+
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// An erasure is final here first, and gateways then carry out the log. So one that a crash cuts short is finished, and
+// a store that is restored from a backup has them all done again (A5).
+
+// No token has these names.
+const byPeriod, bySweep = "~period", "~sweep"
+
+// expiriesAtOnce bounds the rests that one operation looks at.
+const expiriesAtOnce = 64
+
+func (b *Block) takeErasure(op *txn.Op) event.Result {
+	c := b.copyOf(op.Service, document.ID(op.Body))
+	by, _ := splitOrigin(b.origin)
+	switch {
+	case c.erasure > 0:
+		return event.Result{Code: event.Done}
+	case op.Action == txn.Sweep && c.held():
+		return refuse(event.TooLate, "a call has had the document")
+	case c.calls > 0:
+		return refuse(event.InUse, "a call that has the document is open: erase it once that has ended")
+	case c.isLent(b.clockMs):
+		return refuse(event.InUse, "the document went with a result, and the caller has yet to fetch it: erase it "+
+			"then, or 7 days after that result")
+	case op.Action == txn.Sweep && c.wants > 0:
+		return refuse(event.InUse, "the document is on its way")
+	case op.Action == txn.Sweep:
+		by = bySweep
+	}
+	b.erase(&c, by)
+	return event.Result{Code: event.Done}
+}
+
+func (b *Block) erase(erased *copyOf, by string) {
+	b.editCopy(erased.service, erased.id, func(c *copyOf) {
+		if c.sender != "" {
+			b.editCharge(c.sender, func(t *charge) { t.bytes -= c.size })
+		}
+		b.editBook(func(k *book) { k.erasures++ })
+		c.sender, c.erasure = "", b.book().erasures
+		entry := codec.AppendUints(append(codec.AppendBytes(nil, c.service), c.id[:]...), b.env.Height, uint64(b.nowMs))
+		b.store.Set(numberedDocumentKey(erasureRecord, nil, c.erasure), append(entry, by...))
+	})
+	b.tellGateways()
+}
+
+func (b *Block) expire(service string) {
+	for range expiriesAtOnce {
+		id, sinceMs, over := b.firstRest(service, b.clockMs)
+		if !over {
+			return
+		}
+		s, _ := b.shelf(service)
+		b.store.Delete(restKey(service, s.head))
+		b.setShelf(service, shelf{s.head + 1, s.tail})
+		switch c := b.copyOf(service, id); {
+		case !c.held() || c.calls > 0 || c.restsMs != sinceMs: // A later call has a rest of its own.
+		case c.isLent(b.clockMs):
+			b.editCopy(service, id, b.rest)
+		default:
+			b.erase(&c, byPeriod)
+		}
+	}
+}
+
+// erasure returns nil for the number zero.
+func (s *state) erasure(number uint64) *ferryv1.Erasure {
+	if number == 0 {
+		return nil
+	}
+	r := codec.NewReader(s.reader.Get(numberedDocumentKey(erasureRecord, nil, number)))
+	e := &ferryv1.Erasure{
+		Number: number, Service: r.Text(), Id: document.ID(r.Hash()).String(), Height: r.Uint(), TimeUnixMs: r.Int(),
+		By: string(r.Rest()),
+	}
+	mustDecode("erasure", r.Done())
+	return e
+}

@@ -1,0 +1,244 @@
+// Package switchboard joins each fetch of a document to a gateway or relay that stands ready to supply it. It keeps
+// nothing, and cannot read what it passes on. proto/ferry/carriage/v1 describes the path.
+package switchboard
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
+	"tidewater.example/ferry/internal/transport/carriage"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+const (
+	// RelayErrands bounds what one relay fetches at once, and what it supplies.
+	RelayErrands = 8
+	// ownerErrands bounds the fetches of one member's relays, and sideErrands those of all relays, or of all gateways.
+	ownerErrands, sideErrands = 2 * RelayErrands, 64
+	// maxStands bounds one key's streams. It needs one, and others are left from before a cut.
+	maxStands = 4
+	// patience is how long a piece may take to come, or to go.
+	patience = 70 * time.Second
+)
+
+// Party is a gateway or a relay.
+type Party struct {
+	Key     registry.Key
+	Gateway bool
+	// Owner is a relay's member.
+	Owner string
+}
+
+// Board is safe for concurrent use, and ready when zero but for its ledger's name.
+type Board struct {
+	Ledger string
+
+	mu      sync.Mutex
+	stands  []*stand
+	errands map[uint64]*errand
+	last    uint64
+}
+
+type stand struct {
+	Party
+	calls chan *carriagev1.StandResponse
+	// ctx ends with the stream.
+	ctx context.Context
+	end context.CancelFunc
+}
+
+type errand struct {
+	number            uint64
+	fetcher, supplier Party
+	pieces            chan *carriagev1.SupplyRequest
+	// ctx ends with the fetch.
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	taken bool
+}
+
+// Stand gives a party errands until ctx ends.
+func (b *Board) Stand(ctx context.Context, who Party, send func(*carriagev1.StandResponse) error) error {
+	s := &stand{Party: who, calls: make(chan *carriagev1.StandResponse, sideErrands)}
+	s.ctx, s.end = context.WithCancel(ctx)
+	defer s.end()
+	b.join(s)
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.stands = slices.DeleteFunc(b.stands, func(other *stand) bool { return other == s })
+	}()
+	for call := new(carriagev1.StandResponse); ; {
+		if err := send(call); err != nil {
+			return err
+		}
+		select {
+		case call = <-s.calls:
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+func (b *Board) join(s *stand) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	own := slices.DeleteFunc(slices.Clone(b.stands), func(other *stand) bool { return other.Key != s.Key })
+	for _, oldest := range own[:max(0, len(own)+1-maxStands)] {
+		oldest.end()
+	}
+	b.stands = append(b.stands, s)
+}
+
+// Fetch passes on the pieces that one party of the other kind supplies.
+func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) error {
+	e := &errand{fetcher: who, pieces: make(chan *carriagev1.SupplyRequest)}
+	e.ctx, e.end = context.WithCancelCause(ctx)
+	defer e.end(nil)
+	s, err := b.open(e, fetch)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		delete(b.errands, e.number)
+	}()
+	stalled := time.AfterFunc(patience, func() { e.end(b.unavailable("the document has stopped coming")) })
+	defer stalled.Stop()
+	gone := s.ctx.Done()
+	for range min(fetch.GetCount(), carriage.MostPieces) {
+		select {
+		case supplied := <-e.pieces:
+			if failure := supplied.GetFailure(); failure != "" {
+				return connect.Errorf(connect.CodeUnavailable, "%.300s", failure)
+			}
+			if err := send(supplied.GetPiece()); err != nil {
+				return err
+			}
+			gone = nil // Its supply has a stream of its own.
+			stalled.Reset(patience)
+		case <-gone:
+			return b.unavailable("whoever had the errand has left")
+		case <-e.ctx.Done():
+			return context.Cause(e.ctx)
+		}
+	}
+	return nil
+}
+
+func (b *Board) unavailable(why string) error {
+	return connect.Errorf(connect.CodeUnavailable, "at a node of %s, %s", b.Ledger, why)
+}
+
+// count needs the lock.
+func (b *Board) count(counts func(*errand) bool) (n int) {
+	for _, e := range b.errands {
+		if counts(e) {
+			n++
+		}
+	}
+	return n
+}
+
+func (b *Board) hasRoomFor(who Party) bool {
+	if b.count(func(e *errand) bool { return e.fetcher.Gateway == who.Gateway }) >= sideErrands {
+		return false
+	}
+	return who.Gateway || b.count(func(e *errand) bool { return e.fetcher.Key == who.Key }) < RelayErrands &&
+		b.count(func(e *errand) bool { return !e.fetcher.Gateway && e.fetcher.Owner == who.Owner }) < ownerErrands
+}
+
+func (b *Board) open(e *errand, fetch *carriagev1.FetchRequest) (*stand, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.hasRoomFor(e.fetcher) {
+		return nil, b.unavailable("too many documents are on their way")
+	}
+	s := b.choose(e.fetcher, fetch)
+	switch {
+	case s == nil && e.fetcher.Gateway:
+		return nil, b.unavailable("no relay that carries documents is free")
+	case s == nil:
+		return nil, b.unavailable("no gateway that keeps documents is at hand")
+	}
+	b.last++
+	e.number, e.supplier = b.last, s.Party
+	select {
+	case s.calls <- &carriagev1.StandResponse{Errand: e.number, Fetch: fetch}:
+	default:
+		return nil, b.unavailable("whoever should have the errand does not read")
+	}
+	if b.errands == nil {
+		b.errands = map[uint64]*errand{}
+	}
+	b.errands[e.number] = e
+	return s, nil
+}
+
+// choose gives half of all choices to the two members' own relays, since no other may reach a member that takes no
+// inbound connections.
+func (b *Board) choose(fetcher Party, fetch *carriagev1.FetchRequest) *stand {
+	var all, members []*stand
+	for _, s := range b.stands {
+		if s.Gateway == fetcher.Gateway ||
+			!s.Gateway && b.count(func(e *errand) bool { return e.supplier.Key == s.Key }) >= RelayErrands {
+			continue
+		}
+		if all = append(all, s); s.Owner == fetch.GetLender() || s.Owner == b.Ledger {
+			members = append(members, s)
+		}
+	}
+	if len(members) > 0 && carriage.Pick("members", fetch.GetChoice(), 2) == 0 {
+		all = members
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	return all[carriage.Pick(b.Ledger, fetch.GetChoice(), len(all))]
+}
+
+// Supply takes the pieces of an errand that the party was given. A fetch that has had all it wants ends it.
+func (b *Board) Supply(who Party, receive func() (*carriagev1.SupplyRequest, error)) error {
+	supplied, err := receive()
+	if err != nil {
+		return err
+	}
+	e := b.take(who, supplied.GetErrand())
+	if e == nil {
+		return connect.NewError(connect.CodeNotFound, "the errand is over, or is another's")
+	}
+	for ; err == nil; supplied, err = receive() {
+		select {
+		case e.pieces <- supplied:
+		case <-e.ctx.Done():
+			return nil
+		}
+	}
+	select {
+	case e.pieces <- &carriagev1.SupplyRequest{Failure: "the supply of the document was cut"}:
+	case <-e.ctx.Done():
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (b *Board) take(who Party, number uint64) *errand {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.errands[number]
+	if e == nil || e.taken || e.supplier.Key != who.Key {
+		return nil
+	}
+	e.taken = true
+	return e
+}
