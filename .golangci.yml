@@ -136,6 +136,7 @@ linters:
             - tidewater.example/ferry/internal/wire
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport
+            - tidewater.example/ferry/internal/storage/blob$
             - tidewater.example/ferry/internal/gateway
         client:
           list-mode: lax

@@ -45,6 +45,9 @@ type Call struct {
 	// Terms, of up to 1 KiB, say what a deal is about. Every leg sees them, and its proof shows them. A service that
 	// does not read terms refuses the deal. All its ledgers need rules 7.
 	Terms []byte
+	// Attachments are up to 16 documents that the service has uploaded or received. The destination has them whole before
+	// it executes the call. A deal has them in its legs. Both ledgers need rules 7.
+	Attachments []*Attachment
 }
 
 // Matches reports whether a saved call has this one's destination, lane and content.
@@ -55,9 +58,10 @@ func (c Call) Matches(saved *ferryv1.CallStatus) bool {
 
 // Leg is one ledger's part of a deal. No other leg's ledger can read its payload.
 type Leg struct {
-	To      string
-	Lane    uint8
-	Payload []byte
+	To          string
+	Lane        uint8
+	Payload     []byte
+	Attachments []*Attachment
 }
 
 // Saved is a call's place on its pair.
@@ -222,11 +226,13 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	p := &Pending{done: make(chan struct{}), name: call.Key, unless: call.Unless, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload), Long: call.Long,
+		Attachments: idsOf(call.Attachments),
 	}}
 	validNames := utf8.ValidString(call.From) && utf8.ValidString(call.To) && utf8.ValidString(call.After)
 	for _, leg := range call.Legs {
-		p.call.Legs = append(p.call.Legs,
-			&ferryv1.Leg{To: leg.To, Lane: uint32(leg.Lane), Payload: bytes.Clone(leg.Payload)})
+		p.call.Legs = append(p.call.Legs, &ferryv1.Leg{
+			To: leg.To, Lane: uint32(leg.Lane), Payload: bytes.Clone(leg.Payload), Attachments: idsOf(leg.Attachments),
+		})
 		validNames = validNames && utf8.ValidString(leg.To)
 	}
 	if len(call.Terms) > 0 {
@@ -252,6 +258,8 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		problem = fmt.Sprintf("Unless has at most %d bytes of UTF-8", txn.UnusedKeyBytes)
 	case len(call.Legs) > 0 && len(call.Payload) > 0:
 		problem = "a deal has no Payload of its own: each leg has one, and all see its Terms"
+	case len(call.Legs) > 0 && len(call.Attachments) > 0:
+		problem = "a deal has no Attachments of its own: give them to the legs that are to see them"
 	case len(call.Legs) == 0 && len(call.Terms) > 0:
 		problem = "only a deal has Terms"
 	case !validNames:
@@ -288,9 +296,10 @@ func (p *Pending) lodging() pairName {
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.
 func (p *Pending) size() int {
-	size := len(p.call.From) + len(p.call.To) + len(p.call.Key) + len(p.call.Payload) + callOverheadBytes
+	size := len(p.call.From) + len(p.call.To) + len(p.call.Key) + len(p.call.Payload) + callOverheadBytes +
+		attachmentBytes*len(p.call.Attachments)
 	for _, leg := range p.call.Legs {
-		size += len(leg.To) + len(leg.Payload) + callOverheadBytes
+		size += len(leg.To) + len(leg.Payload) + callOverheadBytes + attachmentBytes*len(leg.Attachments)
 	}
 	return size
 }

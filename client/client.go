@@ -50,8 +50,9 @@ const (
 
 // Client is safe for concurrent use. Concurrent calls share one stream.
 type Client struct {
-	gateways *failover.Set
-	patience time.Duration
+	gateways  *failover.Set
+	documents documentLinks
+	patience  time.Duration
 	// heard is the last block that the app has been told of.
 	heard atomic.Uint64
 
@@ -77,15 +78,17 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
 	c.pending.turn = make(chan struct{}, 1)
-	var links []failover.Link
-	for _, gateway := range cfg.Gateways {
-		link, err := failover.Dial(gateway.Address, gateway.Key, cfg.Token)
-		if err != nil {
-			return nil, fmt.Errorf("client: %w", err)
+	for _, set := range []**failover.Set{&c.gateways, &c.documents.Set} {
+		var links []failover.Link
+		for _, gateway := range cfg.Gateways {
+			link, err := failover.Dial(gateway.Address, gateway.Key, cfg.Token)
+			if err != nil {
+				return nil, fmt.Errorf("client: %w", err)
+			}
+			links = append(links, link)
 		}
-		links = append(links, link)
+		*set = failover.NewSet(links...)
 	}
-	c.gateways = failover.NewSet(links...)
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.calls = newPipeline(c)
 	c.tasks.Go(c.calls.run)
@@ -101,6 +104,7 @@ func (c *Client) Close() {
 	c.clock.asking <- struct{}{}
 	<-c.clock.asking
 	c.gateways.Close()
+	c.documents.Close()
 }
 
 // bind returns a context that also ends when the client is closed.
@@ -133,13 +137,17 @@ func (a *attempt) answered() {
 
 // retry runs try against one gateway after another until it succeeds or fails for good, or ctx ends.
 func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) error) error {
+	return c.retryAt(ctx, c.gateways, try)
+}
+
+func (c *Client) retryAt(ctx context.Context, gateways *failover.Set, try func(context.Context, *attempt) error) error {
 	ctx, release := c.bind(ctx)
 	defer release(nil)
 	patience, pause := c.patience, minPause
 	var last error
 	for ctx.Err() == nil {
 		began := time.Now()
-		tryCtx, visit := c.gateways.Visit(ctx)
+		tryCtx, visit := gateways.Visit(ctx)
 		a := &attempt{
 			Visit:         visit,
 			patience:      patience,

@@ -16,6 +16,9 @@ import (
 // The answer is not void if an attempt that went unanswered did what was asked. After such an attempt, any error
 // matches ErrUnknown.
 func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
+	if err := c.checkAttaching(ctx, req.Pair.GetTo(), req.Attachments); err != nil {
+		return nil, err
+	}
 	var before *ferryv1.InfoResponse
 	var res *ferryv1.CompleteResponse
 	var attempts doubt
@@ -106,7 +109,8 @@ func (c *Client) endOf(
 // fulfils reports whether a call ended as a completion asked. A leg that commits has no result.
 func fulfils(end *ferryv1.Decision, req *ferryv1.CompleteRequest) bool {
 	sameResult := proto.Equal(end.ResultJson, req.Json) &&
-		slices.Equal(end.Result, slices.Concat(req.Result, []byte(req.Text)))
+		slices.Equal(end.Result, slices.Concat(req.Result, []byte(req.Text))) &&
+		slices.EqualFunc(end.ResultAttachments, req.Attachments, func(a, b *Attachment) bool { return a.Id == b.GetId() })
 	if req.Refuse {
 		return end.Reason == ferryv1.Reason_REASON_REFUSED && sameResult
 	}

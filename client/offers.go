@@ -67,6 +67,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	req := &ferryv1.OffersRequest{
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
+		ReadsAttachments: w.ReadsAttachments,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
@@ -268,7 +269,7 @@ func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*
 		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])
 		cast[i] = &ferryv1.Vote{
 			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
-			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil,
+			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil, Attachments: idsOf(v.Attachments),
 		}
 	}
 	return cast

@@ -65,6 +65,13 @@ func (l *pipeline) add(
 	if p.settled = settled; err != nil {
 		invalid = &CallError{Err: err}
 	}
+	if invalid == nil {
+		if err := l.client.checkAttaching(ctx, call.From, attachmentsOf(p.call)...); errors.As(err, new(*Refusal)) {
+			invalid = &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
+		} else if err != nil {
+			return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
+		}
+	}
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
 	}
@@ -380,6 +387,7 @@ func sameContent(call *ferryv1.Call, saved *ferryv1.CallStatus) bool {
 		op.SetLegs(legs)
 		op.Terms = call.Payload
 	}
+	setAttachments(&op, call)
 	digest := op.ContentDigest()
 	return bytes.Equal(digest[:], saved.GetContentDigest())
 }

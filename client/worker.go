@@ -55,6 +55,9 @@ type Worker struct {
 	// ReadsTerms says that Vote checks each leg against its offer's Deal.Terms. The other legs count on that, so
 	// without it a vote that prepares or defers a leg with terms fails the deal.
 	ReadsTerms bool
+	// ReadsAttachments says that Vote heeds each offer's Attachments. Without it the worker is offered no call that has
+	// any, and such a call stalls.
+	ReadsAttachments bool
 }
 
 // Vote is a worker's answer to one offer.
@@ -71,6 +74,8 @@ type Vote struct {
 	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
+	// Attachments go with the result of a call that is executed. Upload them first, or the call fails.
+	Attachments []*Attachment
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
 	// call's decision, before the call is offered again, or when Work returns. With a Concurrency over 1 it runs just
 	// after that Commit, so that no Vote sees the stock as neither reserved nor taken. A Vote may then see both. So if

@@ -49,6 +49,9 @@ func New(t testing.TB, services map[string]contract.Contract) *Network {
 	}
 	ledgers := brokertest.New(t, brokertest.Terms(), specs...)
 	for _, ledger := range ledgers {
+		ledger.Attaches = true
+	}
+	for _, ledger := range ledgers {
 		ledger.Broker.Enlist(brokertest.Eager{})
 	}
 	return &Network{t: t, ledgers: ledgers, cut: map[*brokertest.Ledger]bool{}}
@@ -88,6 +91,8 @@ type Call struct {
 	Legs []contract.Leg
 	// Terms are what every leg of a deal sees.
 	Terms []byte
+	// Attachments come from Document, as do those of legs. They arrive with the next Run.
+	Attachments []contract.Attachment
 }
 
 // Send saves a call and returns its key, or returns the reason for which the source refused it.
@@ -104,6 +109,7 @@ func (n *Network) Send(call Call) (key string, err error) {
 	} else {
 		op.Peer = parse(n.t, call.To)
 	}
+	op.Attachments = n.attached(call)
 	return call.Key, n.do(call.From, op)
 }
 
@@ -153,7 +159,7 @@ func (n *Network) Run() (busy bool) {
 	for _, ledger := range n.ledgers {
 		block := ledger.Receive(n.heardBy(ledger)...)
 		alarmMs := ledger.View().AlarmMs()
-		busy = busy || block.Due || len(block.Segments) > 0 || alarmMs != 0 && alarmMs <= block.TimeMs
+		busy = n.bringDocuments(ledger) || busy || block.Due || len(block.Segments) > 0 || alarmMs != 0 && alarmMs <= block.TimeMs
 	}
 	return busy
 }
@@ -198,6 +204,7 @@ func outcome(ledger string, applied event.Outcome) contract.Outcome {
 	}
 	made := contract.Outcome{
 		Pair: pair, Index: applied.Index, Key: applied.Key, Reason: applied.Reason, Result: applied.Result,
+		Attachments: applied.ResultAttachments.Attachments(),
 	}
 	if applied.Deal != nil {
 		made.Deal = applied.Deal.Deal()

@@ -13,15 +13,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/need"
-	"tidewater.example/ferry/internal/testkit/ports"
+	"tidewater.example/ferry/internal/testkit/miniotest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/testkit/turn"
 )
@@ -62,26 +59,8 @@ func books() contract.Contract {
 
 // startMinIO runs a server with one bucket until the test ends, and returns the bucket's URL and a client.
 func startMinIO(t *testing.T) (string, *minio.Client) {
-	need.Program(t, "minio")
-	address, password := ports.Reserve(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
-	server.Env = []string{
-		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + bucketUser, "MINIO_ROOT_PASSWORD=" + password,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_API_DELETE_CLEANUP_INTERVAL=2s",
-	}
-	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucketUser, password, "")})
-	if err := errors.Join(err, server.Start()); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for ; s3.MakeBucket(ctx, "ferry", minio.MakeBucketOptions{}) != nil; time.Sleep(20 * time.Millisecond) {
-		if ctx.Err() != nil {
-			t.Fatal("MinIO has not started")
-		}
-	}
-	return "http://" + address + "/ferry/archive", s3
+	bucket, s3 := miniotest.Start(t, t.TempDir(), bucketUser, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	return bucket + "/archive", s3
 }
 
 // world is port on four validators and a simulated bank, each with the service books.

@@ -30,6 +30,7 @@ type access struct {
 	services map[string]*registry.Service
 	rules    uint32
 	expired  map[registry.Key]bool
+	registry *registry.Registry
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -57,7 +58,7 @@ type grant struct {
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
 func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
-	next.rules, next.expired = r.InForce().Rules, expired
+	next.rules, next.expired, next.registry = r.InForce().Rules, expired, r
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}
@@ -90,6 +91,7 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 		}
 	}
 	g.access.Store(next)
+	g.documents.Wake()
 	for hash, old := range before {
 		if t := next.grants[hash]; t == nil && expired[hash] {
 			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")))

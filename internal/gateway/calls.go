@@ -64,7 +64,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			o := res.Outcome
 			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight,
 				status.Verdict, status.Reason, status.Waived
-			o.Deal, o.Agreed = status.Deal, status.Agreed
+			o.Deal, o.Agreed, o.ResultAttachments = status.Deal, status.Agreed, status.ResultAttachments
 			o.Result, o.Text, o.Json = content.Render(status.Result, encoding)
 			return res, nil
 		}

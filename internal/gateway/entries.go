@@ -31,6 +31,8 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 		lane := call.Lane
 		if e.Failure == nil && len(call.Legs) > 0 {
 			lane, e.Failure = call.Legs[0].Lane, setLegs(&e.Op, call)
+		} else if e.Failure == nil {
+			e.Failure = attach(&e.Op, call.Attachments)
 		}
 		e.Check(lane)
 	}
@@ -41,12 +43,16 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 func setLegs(op *txn.Op, call *ferryv1.Call) (failure *ferryv1.Failure) {
 	if call.To != "" || call.Lane != 0 {
 		return cause.Invalid("a call with legs has no to or lane of its own")
+	} else if len(call.Attachments) > 0 {
+		return cause.Invalid("a deal has no attachments of its own: give them to the legs that are to see them")
 	}
 	// Terms come as the payload because an older gateway refuses that, where it would drop a field of their own.
 	op.Terms = op.Body
 	legs := make([]contract.Leg, min(len(call.Legs), limit.DealLegs+1))
+	attachments := make([][]*ferryv1.Attachment, len(legs))
 	for i := range legs {
 		leg := call.Legs[i]
+		attachments[i] = leg.Attachments
 		if leg.Lane > math.MaxUint8 {
 			return cause.Invalid("lane %d is not between 0 and 255", leg.Lane)
 		}
@@ -56,7 +62,7 @@ func setLegs(op *txn.Op, call *ferryv1.Call) (failure *ferryv1.Failure) {
 		}
 	}
 	op.SetLegs(legs)
-	return nil
+	return attach(op, attachments...)
 }
 
 // await submits the entries, and returns a reply for each, in order.
@@ -67,8 +73,13 @@ func (g *gateway) await(ctx context.Context, entries ...submit.Entry) []submit.R
 
 // enter submits the entries, and counts those that the gateway itself refuses. replies waits for all.
 func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply) {
-	box := submit.NewMailbox(&grantOf(ctx).held)
 	g.vet(ctx, entries)
+	return g.add(ctx, submit.NewMailbox(&grantOf(ctx).held), entries)
+}
+
+func (g *gateway) add(
+	ctx context.Context, box *submit.Mailbox, entries []submit.Entry,
+) (refused int, replies func() []submit.Reply) {
 	stint := g.stint.Load()
 	return g.submitter.Add(box, 0, entries), func() []submit.Reply {
 		ctx, cancel := context.WithTimeout(ctx, answerWait+g.limits.Interval+g.limits.Finality)

@@ -130,6 +130,9 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		block.Results = nil
 		g.offers.NoteSigns(block)
 		g.feed.Publish(block)
+		if event.HasNotice(block.Notices, event.Documents) {
+			g.documents.Wake()
+		}
 		// The streams go before the answers: an outcome ends a call and an offer holds one up, but a saved call is
 		// on its way whenever its app hears so.
 		runtime.Gosched()

@@ -23,12 +23,14 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/await"
 	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/front"
 	"tidewater.example/ferry/internal/gateway/offer"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -47,6 +49,8 @@ type Config struct {
 	// Listener is closed when Run returns.
 	Listener net.Listener
 	Front    front.Options
+	// Documents is nil if the member has no store for them.
+	Documents blob.Store
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits submit.Limits
 	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
@@ -99,6 +103,7 @@ type gateway struct {
 	waiters                  *await.Waiters
 	lookups                  *lookups
 	offers                   *offer.Server
+	documents                *documents.Keeper
 	queries                  queryTurns
 	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
@@ -117,6 +122,9 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	}
 	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
+	g.documents = documents.New(forDocuments{g, new(submit.Usage)}, documents.Config{
+		Ledger: g.name, Store: cfg.Documents, Nodes: cfg.Nodes, Key: cfg.Key, Logger: log, Metrics: cfg.Metrics,
+	})
 	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
 	g.awaited.Limit = maxAwaitedBytes
 	return g
@@ -157,10 +165,12 @@ func Run(ctx context.Context, cfg Config) error {
 
 	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
+	ferryv1connect.RegisterDocumentServiceHandler(services, g.documents)
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
 	wrap := func(api http.Handler) http.Handler {
+		api = documents.WithPlainHTTP(services, api)
 		return withInterrupt(g.offers.WithArrivals(quota.WithUploads(&g.uploads, api)))
 	}
 	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })
@@ -187,6 +197,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
+		group.Go(func() error { g.documents.Run(running); return nil })
 		return g.followToEnd(running, quiet)
 	})
 	if err := group.Wait(); ctx.Err() == nil {

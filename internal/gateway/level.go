@@ -109,6 +109,7 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
 		failure = cause.Unavailable("the token has changed; send the request again")
 	}
 	g.refuseEarlyForms(ctx, entries)
+	g.documents.Vouch(ctx, entries)
 	for i := 0; failure != nil && i < len(entries); i++ {
 		entries[i].Failure = failure
 	}

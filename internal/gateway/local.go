@@ -34,7 +34,9 @@ func (g *gateway) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*
 	}
 	e := submit.Entry{Op: txn.Op{Kind: txn.Complete, Service: service.Name, Peer: txn.AddressOf(req.Pair.GetFrom())}}
 	e.Op.Index, e.Op.Accept = req.Index, !req.Refuse
-	e.Op.Body, e.Failure = content.Body(req.Result, req.Text, req.Json)
+	if e.Op.Body, e.Failure = content.Body(req.Result, req.Text, req.Json); e.Failure == nil {
+		e.Failure = attach(&e.Op, req.Attachments)
+	}
 	e.Check(req.Pair.GetLane())
 	r := g.await(ctx, e)[0]
 	if r.Failure != nil && r.Code != event.TooLate {

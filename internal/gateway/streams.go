@@ -25,6 +25,8 @@ const (
 	eventsBytes = 128 << 10
 	// While it reads history, a stream reports one in so many of the blocks that have nothing for it.
 	oldReportEvery = 64
+	// attachmentBytes bounds what one takes of a response.
+	attachmentBytes = 100
 )
 
 // eventStream sends one section of each block from a cursor, as responses of bounded size.
@@ -136,7 +138,7 @@ func verdictOf(reason contract.Reason) (ferryv1.Verdict, ferryv1.Reason) {
 func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding) {
 	o.Index, o.Key, o.SavedHeight, o.Waived = e.Index, e.Key, e.SavedHeight, e.Waived
 	o.Verdict, o.Reason = verdictOf(e.Reason)
-	o.Deal, o.Agreed = e.Deal.Status(), e.Agreed
+	o.Deal, o.Agreed, o.ResultAttachments = e.Deal.Status(), e.Agreed, e.ResultAttachments.Status()
 	o.Result, o.Text, o.Json = content.Render(e.Result, encoding)
 }
 
@@ -181,7 +183,8 @@ func (g *gateway) Outcomes(
 			item.outcome.Pair, item.outcome.Position = &item.pair, position
 			fillOutcome(&item.outcome, &e, req.Encoding)
 			item.outcome.Parent = event.ParentOf(g.name, e.Parent)
-			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result) + proto.Size(item.outcome.Deal)
+			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result) + proto.Size(item.outcome.Deal) +
+				attachmentBytes*len(e.ResultAttachments)
 		},
 		send: func(b *ledgerv1.Block, outcomes []*ferryv1.Outcome, next *ferryv1.Cursor) error {
 			return stream.Send(&ferryv1.OutcomesResponse{
@@ -222,8 +225,9 @@ func (g *gateway) Verdicts(
 			}
 			d.Payload, d.Text, d.Json = content.Render(e.Payload, req.Encoding)
 			d.Result, d.ResultText, d.ResultJson = content.Render(e.Result, req.Encoding)
-			d.DealTerms = e.Terms
-			return d, len(e.Payload) + len(e.Result) + len(e.Terms)
+			d.DealTerms, d.Attachments, d.ResultAttachments = e.Terms, e.Attachments.Status(), e.ResultAttachments.Status()
+			return d, len(e.Payload) + len(e.Result) + len(e.Terms) +
+				attachmentBytes*(len(e.Attachments)+len(e.ResultAttachments))
 		},
 		send: func(b *ledgerv1.Block, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 			longs := event.LongsIn(b.GetNotices())

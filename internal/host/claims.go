@@ -1,11 +1,13 @@
 package host
 
 import (
+	"tidewater.example/ferry/api/ferry/carriage/v1/carriagev1connect"
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/carriage"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -18,6 +20,9 @@ var (
 		ledgerv1connect.LedgerServiceCarryProcedure:     {RequestBytes: 2 * limit.DeliveryBytes, Bytes: 16 << 20},
 		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
 		ledgerv1connect.LedgerServiceReadTailsProcedure: {RequestBytes: 128 << 10, Bytes: 2 * readBytes},
+		// The switchboard lets it have only a few of these.
+		carriagev1connect.CarriageServiceFetchProcedure:  {RequestBytes: smallRequestBytes, Bytes: 2 << 20},
+		carriagev1connect.CarriageServiceSupplyProcedure: {RequestBytes: carriage.MessageBytes, Bytes: 2 << 20},
 	}
 	siblingClaims = map[string]rpcserver.Claim{
 		sightingv1connect.SightingServiceLendProcedure:      {RequestBytes: smallRequestBytes, Bytes: 4 << 20},

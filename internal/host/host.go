@@ -232,6 +232,7 @@ func (h *Host) Register(server *connect.Server) {
 	memberv1connect.RegisterMemberServiceHandler(server, hearingService{memberService{h}})
 	h.history.Register(server)
 	h.registerMuster(server)
+	h.registerCarriage(server)
 	tallyv1connect.RegisterTallyServiceHandler(server, tallyService{h})
 	unguarded := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(unguarded, service{h})

@@ -36,6 +36,7 @@ type link struct {
 	// stream is nil unless the ledger has answered on it.
 	stream    atomic.Pointer[stream]
 	fetches   *semaphore.Weighted
+	errands   *semaphore.Weighted
 	tails     tails
 	delay     delay
 	announced announced
@@ -56,7 +57,7 @@ type link struct {
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
 	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches)}
-	l.lateMidway = map[string]time.Time{}
+	l.lateMidway, l.errands = map[string]time.Time{}, semaphore.NewWeighted(maxErrands)
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
@@ -166,6 +167,7 @@ func (l *link) serve(reached func()) error {
 			greeted()
 			reached()
 			l.setStream(s)
+			l.relay.workers.Go(func() { l.runErrands(ctx) })
 		}
 		l.dispatch(response)
 	}

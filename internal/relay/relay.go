@@ -26,6 +26,7 @@ import (
 
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/transport/carriage"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -67,6 +68,7 @@ type relay struct {
 	trouble   wake.Signal
 	strain    strain
 	inquiries inquiries
+	carriage  *carriage.Links
 	// lateness is shared by all routes. Its lock is the last that anyone takes.
 	lateness struct {
 		sync.Mutex
@@ -103,6 +105,8 @@ func Run(ctx context.Context, config Config) error {
 		config: config, ctx: ctx, start: time.Now(), chores: make(chan func()), trouble: wake.NewSignal(),
 		posts: map[string]*post{}, links: map[string]*link{}, tracks: map[way]*track{},
 	}
+	r.carriage = carriage.NewLinks(config.Key)
+	defer r.carriage.Close()
 	r.view.Store(&view{roster: rank.NewRoster(nil)})
 	r.metrics = newMetrics(r)
 	if config.Metrics != nil {

@@ -3,6 +3,7 @@ package cause
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -33,6 +34,8 @@ var codes = map[ferryv1.Cause]connect.Code{
 	ferryv1.Cause_CAUSE_FORGOTTEN:     connect.CodeOutOfRange,
 	ferryv1.Cause_CAUSE_HISTORY_LOST:  connect.CodeDataLoss,
 	ferryv1.Cause_CAUSE_UNANSWERED:    connect.CodeUnavailable,
+	ferryv1.Cause_CAUSE_ERASED:        connect.CodeNotFound,
+	ferryv1.Cause_CAUSE_IN_USE:        connect.CodeFailedPrecondition,
 }
 
 // refusals says what each of the ledger's refusals means to an app. The text is for one with no detail.
@@ -84,6 +87,8 @@ var refusals = map[event.Code]struct {
 	event.Unsupported: {
 		ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Retry_RETRY_SAME_KEY, "the other ledger has not named the feature",
 	},
+	event.Erased: {ferryv1.Cause_CAUSE_ERASED, ferryv1.Retry_RETRY_NEVER, "the document is erased"},
+	event.InUse:  {ferryv1.Cause_CAUSE_IN_USE, ferryv1.Retry_RETRY_NEVER, "a call that has the document is open"},
 	event.Rejected: {
 		ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it",
 	},
@@ -145,6 +150,16 @@ func Unanswered(why string) *ferryv1.Failure {
 
 // Error is a failure as an RPC error.
 func Error(failure *ferryv1.Failure) error { return ErrorWithCode(codes[failure.Cause], failure) }
+
+// Of returns the failure that an error was made from, or nil.
+func Of(err error) *ferryv1.Failure {
+	if rpcErr, is := errors.AsType[*connect.Error](err); is && len(rpcErr.Details()) > 0 {
+		detail, _ := connectproto.UnmarshalErrorDetail(rpcErr.Details()[0])
+		failure, _ := detail.(*ferryv1.Failure)
+		return failure
+	}
+	return nil
+}
 
 // InvalidError is Invalid as an RPC error.
 func InvalidError(format string, args ...any) error { return Error(Invalid(format, args...)) }

@@ -9,6 +9,7 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -31,20 +32,18 @@ func WithPlainHTTP(services *connect.Server, next http.Handler) http.Handler {
 	} {
 		routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if err := serve(plain{services, w, r}); err != nil {
-				front.WriteError(w, r, statuses[cause.Of(err).GetCause()], err)
+				front.WriteError(w, statuses[cause.Of(err).GetCause()], err)
 			}
 		})
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if path := r.URL.Path + "/"; len(path) >= len(prefix) && path[:len(prefix)] == prefix {
+		if strings.HasPrefix(r.URL.Path+"/", "/documents/") {
 			routes.ServeHTTP(w, r)
 		} else {
 			next.ServeHTTP(w, r)
 		}
 	})
 }
-
-const prefix = "/documents/"
 
 // statuses has those that differ from Connect's.
 var statuses = map[ferryv1.Cause]int{
@@ -175,7 +174,7 @@ func (p plain) download() error {
 	header.Set("ETag", strconv.Quote(content.Id))
 	defer content.stop()
 	// That library reads several ranges on a goroutine which may outlast the request, and a server may ignore Range.
-	if ranges := p.r.Header.Get("Range"); len(ranges) > 0 && containsComma(ranges) {
+	if ranges := p.r.Header.Get("Range"); strings.Contains(ranges, ",") {
 		p.r.Header.Del("Range")
 	}
 	http.ServeContent(p.w, p.r, "", time.Time{}, content)

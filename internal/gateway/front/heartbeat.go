@@ -97,6 +97,8 @@ func heartbeatAfter(response any) any {
 		return &ferryv1.LogsResponse{Cursor: response.Cursor}
 	case *ferryv1.OffersResponse:
 		return &ferryv1.OffersResponse{}
+	case *ferryv1.DownloadResponse:
+		return &ferryv1.DownloadResponse{}
 	case *ferryv1.CallStreamResponse:
 		return &ferryv1.CallStreamResponse{}
 	}

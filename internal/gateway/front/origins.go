@@ -35,7 +35,7 @@ func withOrigins(origins []string, next http.Handler) http.Handler {
 		case r.Method != http.MethodOptions || origin == "":
 			next.ServeHTTP(w, r)
 		case allowed:
-			header.Set("Access-Control-Allow-Methods", http.MethodPost)
+			header.Set("Access-Control-Allow-Methods", "POST, GET, PUT, DELETE")
 			header.Set("Access-Control-Allow-Headers",
 				"Authorization, Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms, Grpc-Timeout, "+
 					"X-Grpc-Web, X-User-Agent")

@@ -74,14 +74,22 @@ func accepts(kind connect.StreamType, contentType string) bool {
 
 // refuse answers with the API's usual error as JSON, under a status of HTTP's own.
 func refuse(w http.ResponseWriter, status int, message string) {
-	w.Header().Set("Content-Type", plainJSON)
-	w.WriteHeader(status)
-	writeErrorJSON(w, cause.InvalidError("%s", message))
+	WriteError(w, status, cause.InvalidError("%s", message))
+}
+
+// WriteError answers with an error as JSON, under a status that is Connect's own if it is zero.
+func WriteError(w http.ResponseWriter, status int, err error) {
+	if status != 0 {
+		w.Header().Set("Content-Type", plainJSON)
+		w.WriteHeader(status)
+		w = begunResponse{w}
+	}
+	_ = errorWriter.Write(w, &http.Request{Header: http.Header{}}, err)
 }
 
 // writeErrorJSON adds an error to a response that has begun.
 func writeErrorJSON(w http.ResponseWriter, err error) {
-	_ = errorWriter.Write(begunResponse{w}, &http.Request{Header: http.Header{}}, err)
+	WriteError(begunResponse{w}, 0, err)
 }
 
 // begunResponse is a response whose status has gone.

@@ -48,6 +48,7 @@ func newStandard() *standard {
 func (s *standard) GetServiceInfo() map[string]grpc.ServiceInfo {
 	services := maps.Clone(s.Server.GetServiceInfo())
 	services[ferryv1connect.GatewayServiceName] = grpc.ServiceInfo{}
+	services[ferryv1connect.DocumentServiceName] = grpc.ServiceInfo{}
 	return services
 }
 

@@ -81,7 +81,7 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	} else if s.desk != nil {
 		most = min(most, s.desk.free())
 	}
-	req = &ledgerv1.InboxRequest{Service: s.service}
+	req = &ledgerv1.InboxRequest{Service: s.service, ReadsAttachments: s.readsAttachments}
 	now, planned := time.Now(), uint64(0)
 	s.window.answers.age(now, s.window.period)
 	for uint64(len(reading))+planned < uint64(s.readStride) {
@@ -201,7 +201,7 @@ func (s *stream) runOf(o *offered, pair *ferryv1.Pair, calls []*ferryv1.WaitingC
 	offers, h := make([]ferryv1.Offer, len(calls)), &handed{pair: o, round: run.Round}
 	for i, call := range calls {
 		offers[i].Index, offers[i].DeadlineUnixMs, offers[i].Payload = call.Index, call.DeadlineUnixMs, call.Payload
-		offers[i].Long, offers[i].Deal = call.Long, call.Deal
+		offers[i].Long, offers[i].Deal, offers[i].Attachments = call.Long, call.Deal, call.Attachments
 		run.Offers, h.open = append(run.Offers, &offers[i]), append(h.open, call.Index)
 		h.bytes += len(call.Payload)
 	}

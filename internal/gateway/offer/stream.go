@@ -29,10 +29,11 @@ const idleBlocks = 16
 // stream offers one service's undecided calls. Events only say which inboxes to read.
 type stream struct {
 	*Server
-	wire     ferryv1connect.GatewayServiceOffersServerStream
-	service  string
-	encoding ferryv1.Encoding
-	shared   bool
+	wire             ferryv1connect.GatewayServiceOffersServerStream
+	service          string
+	encoding         ferryv1.Encoding
+	readsAttachments bool
+	shared           bool
 	// replaces names the shift of the copy's last stream, or is zero. replaced says that the ledger has been told.
 	replaces uint32
 	replaced bool
@@ -89,7 +90,8 @@ func (srv *Server) newStream(
 ) *stream {
 	s := &stream{
 		Server: srv, service: service.Name, encoding: req.Encoding, shared: req.Shared, height: req.MinHeight,
-		wake: wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
+		readsAttachments: req.ReadsAttachments,
+		wake:             wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
 		pairs: map[caller]*offered{}, idle: map[caller]*offered{},
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -36,6 +37,9 @@ func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, 
 // castOf leaves out a result that no transaction could hold, so that it fails its own call and not the request. A
 // reason for refusing keeps its start.
 func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.Failure) {
+	if len(vote.Attachments) > 0 && (vote.Refuse || vote.Defer || vote.Prepare) {
+		return txn.Cast{}, cause.Invalid("vote for index %d: only one that executes its call has attachments", vote.Index)
+	}
 	defers, prepares := txn.Defers, txn.Prepares
 	if vote.ReadsTerms && rules >= txn.DealTermsRules { // Under earlier rules no leg has terms.
 		defers, prepares = txn.DefersOnTerms, txn.PreparesOnTerms
@@ -50,7 +54,11 @@ func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.
 	if failure != nil {
 		return txn.Cast{}, cause.Invalid("vote for index %d: %s", vote.Index, failure.Message)
 	}
-	cast := txn.Cast{Index: vote.Index, Answer: txn.Accepts, Result: result}
+	attachments, err := document.ParseRefs(vote.Attachments, (*ferryv1.Attachment).GetId)
+	if err != nil {
+		return txn.Cast{}, cause.Invalid("vote for index %d: %v", vote.Index, err)
+	}
+	cast := txn.Cast{Index: vote.Index, Answer: txn.Accepts, Result: result, Attachments: attachments}
 	if vote.Refuse {
 		cast.Answer = txn.Refuses
 	}
@@ -61,7 +69,7 @@ func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.
 			cast.Result = bytes.ToValidUTF8(cast.Result, nil) // The cut may have split a character.
 		}
 	default:
-		cast.Answer, cast.Result = txn.AcceptsOversized, nil
+		cast.Answer, cast.Result, cast.Attachments = txn.AcceptsOversized, nil, nil
 	}
 	return cast, nil
 }
@@ -130,7 +138,7 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 		p.ops = srv.appendBallots(p.ops, op, votes)
 	default:
 		for _, vote := range votes {
-			op.Index, op.Body = vote.Index, vote.Result
+			op.Index, op.Body, op.Attachments = vote.Index, vote.Result, document.ListsOf(vote.Attachments)
 			op.SetAnswer(vote.Answer)
 			p.ops = append(p.ops, op)
 		}

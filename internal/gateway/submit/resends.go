@@ -43,6 +43,10 @@ func contentOf(op *txn.Op) uint64 {
 	maphash.WriteComparable(&h, op.Series)
 	maphash.WriteComparable(&h, op.Long)
 	_ = h.WriteByte(op.Lane)
+	maphash.WriteComparable(&h, string(op.Terms))
+	if op.Attachments != nil {
+		maphash.WriteComparable(&h, string(op.Attachments.Append(nil)))
+	}
 	_, _ = h.Write(op.Body)
 	return h.Sum64()
 }

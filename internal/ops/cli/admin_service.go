@@ -58,12 +58,19 @@ func (a *app) serviceAddCommand() *cobra.Command {
 
 func (a *app) serviceSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "set LEDGER/SERVICE --stall-limit DURATION", Short: "Set a service's stall limit", Args: Arguments(1, 1),
+		Use: "set LEDGER/SERVICE", Short: "Set a service's stall limit, or how long it keeps documents",
+		Example: "  ferry admin service set customs/desk --keep-documents 10y", Args: Arguments(1, 1),
 	}
 	stallLimit := cmd.Flags().Duration("stall-limit", 0, stallLimitHelp)
+	keep := cmd.Flags().String("keep-documents", "",
+		"erase each document, those of the past too, this `period` after its last call has ended: 90d, 10y or forever")
+	cmd.MarkFlagsMutuallyExclusive("stall-limit", "keep-documents")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		if cmd.Flags().Changed("keep-documents") {
+			return s.keepDocuments(ctx, args[0], *keep)
+		}
 		if *stallLimit < time.Millisecond {
-			return usageError{errors.New("give a --stall-limit of at least 1ms")}
+			return usageError{errors.New("give a --stall-limit of at least 1ms, or --keep-documents")}
 		}
 		return s.editService(ctx, args[0], "set the stall limit of", func(service *registry.Service) error {
 			service.StallLimitMs = stallLimit.Milliseconds()

@@ -58,6 +58,7 @@ func writeVersions(w io.Writer, r *registry.Registry, reports []admin.Report) {
 func writeRegistry(w io.Writer, r *registry.Registry, traits netfile.Traits) {
 	fmt.Fprintf(w, "admin\t%s\n", r.Admin)
 	fmt.Fprintf(w, "key window\t%v\n", r.KeyWindow())
+	writeDocumentSettings(w, r)
 	if e := r.Endorsers; e.Need > 0 {
 		fmt.Fprintf(w, "endorsers\t%d of %s\n", e.Need, strings.Join(e.Members, ", "))
 	}

@@ -30,16 +30,18 @@ func (a *app) callCommand() *cobra.Command {
 		Long: "Call a service and wait for the outcome. The exit code is 0 only if the call is executed, or with " +
 			"--detach, saved.",
 		Example: `  ferry call port/echo customs/echo hello
-  ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1`,
+  ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1
+  ferry call port/echo customs/echo "bill of lading" --attach bill.pdf`,
 		Args: Arguments(2, 3),
 	}
 	flags, detach := cmd.Flags(), addCallFlags(cmd, &call)
 	flags.StringVar(&payloadFile,
 		"payload-file", "", "read the payload from this `file`, or from standard input if it is -")
 	flags.BoolVar(&call.Long, "long", false, "let the destination defer the call, and end it before its deadline")
+	files := flags.StringArray("attach", nil, attachHelp)
 	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
-		if err := a.checkCall(args[0], args[1], call); err != nil {
+		if err := cmp.Or(a.checkCall(args[0], args[1], call), checkAttachments(*files)); err != nil {
 			return err
 		}
 		call.Payload, err = readPayload(cmd, args[2:], payloadFile)
@@ -47,7 +49,10 @@ func (a *app) callCommand() *cobra.Command {
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		call.From, call.To = args[0], args[1]
-		return a.sendCall(ctx, cmd, c, call, *detach)
+		if err := attachToCall(ctx, cmd, c, &call, *files); err != nil {
+			return err
+		}
+		return a.sendCall(cmd, c, call, *detach)
 	})
 }
 
@@ -62,7 +67,9 @@ func addCallFlags(cmd *cobra.Command, call *client.Call) (detach *bool) {
 	return flags.Bool("detach", false, "return once the call is saved")
 }
 
-func (a *app) sendCall(ctx context.Context, cmd *cobra.Command, c *client.Client, call client.Call, detach bool) error {
+func (a *app) sendCall(cmd *cobra.Command, c *client.Client, call client.Call, detach bool) error {
+	ctx, cancel := afresh(cmd)
+	defer cancel()
 	saved, err := c.Send(ctx, call)
 	if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
 		if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
@@ -153,7 +160,7 @@ func readPayload(cmd *cobra.Command, args []string, path string) ([]byte, error)
 	}
 	if len(payload) > limit.PayloadBytes {
 		return nil, hint.Next(fmt.Errorf("the payload is over the limit of %d bytes", limit.PayloadBytes),
-			"send the document's hash in its place")
+			"send it as a document, with --attach")
 	}
 	return payload, nil
 }
@@ -176,6 +183,7 @@ func writeCall(w io.Writer, call inspect.Call) {
 	if writeLegs(w, call.Deal, call.Reason); call.Index > 0 && call.Deal == nil {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
+	writeAttachments(w, "attached", call.Attachments)
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
 	if call.InvokedHeight > 0 {
 		fmt.Fprintf(w, "invoked\tin block %d, which the withdrawal does not undo\n", call.InvokedHeight)
@@ -186,4 +194,5 @@ func writeCall(w io.Writer, call inspect.Call) {
 	if call.Verdict != "" {
 		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", ending(call.Verdict, call.Reason), call.Result)
 	}
+	writeAttachments(w, "with result", call.ResultAttachments)
 }

@@ -22,14 +22,23 @@ func (a *app) completeCommand() *cobra.Command {
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
 	refuse := cmd.Flags().Bool("refuse", false, "roll the call back, with RESULT as the reason")
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	files := cmd.Flags().StringArray("attach", nil, attachHelp)
+	cmd.MarkFlagsMutuallyExclusive("refuse", "attach")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return checkAttachments(*files) }
+	return a.appCommand(cmd, func(_ context.Context, c *client.Client, args []string) error {
 		index, err := strconv.ParseUint(args[2], 10, 64)
 		if err != nil {
 			return usageError{fmt.Errorf("%q is not an index", args[2])}
 		}
+		attachments, err := attach(cmd, c, args[0], *files, nil)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := afresh(cmd)
+		defer cancel()
 		res, err := c.Complete(ctx, &ferryv1.CompleteRequest{
 			Pair: &ferryv1.Pair{From: args[1], To: args[0], Lane: uint32(*lane)}, Index: index,
-			Refuse: *refuse, Result: []byte(strings.Join(args[3:], "")),
+			Refuse: *refuse, Result: []byte(strings.Join(args[3:], "")), Attachments: attachments,
 		})
 		if err != nil {
 			return hint.Next(err, "it is safe to run this again")

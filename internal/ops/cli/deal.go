@@ -30,6 +30,9 @@ func (a *app) dealCommand() *cobra.Command {
 	detach := addCallFlags(cmd, &call)
 	inFiles := cmd.Flags().Bool("payload-files", false, "take each PAYLOAD, and the terms, as the name of a file")
 	terms := cmd.Flags().String("terms", "", "show this `text`, of up to 1 KiB, to every leg and in the deal's proof")
+	attached := cmd.Flags().StringArray("attach", nil,
+		"upload a file and attach it to one leg, written `TO=FILE` or TO=id:ID; may be repeated")
+	var files [][]string
 	content := func(given string) ([]byte, error) {
 		if *inFiles {
 			return readPayload(cmd, nil, given)
@@ -64,11 +67,15 @@ func (a *app) dealCommand() *cobra.Command {
 		if call.Lane, err = 0, op.Validate(); err != nil {
 			return usageError{err}
 		}
-		return nil
+		files, err = filesOfLegs(call.Legs, *attached)
+		return err
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		call.From = args[0]
-		return a.sendCall(ctx, cmd, c, call, *detach)
+		if err := attachToCall(ctx, cmd, c, &call, files...); err != nil {
+			return err
+		}
+		return a.sendCall(cmd, c, call, *detach)
 	})
 }
 
@@ -93,5 +100,6 @@ func writeLegs(w io.Writer, deal *inspect.Deal, reason string) {
 			fmt.Fprint(w, ", which did not prepare")
 		}
 		fmt.Fprintln(w)
+		writeAttachments(w, "attached", leg.Attachments)
 	}
 }

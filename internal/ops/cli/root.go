@@ -107,6 +107,7 @@ func (a *app) root() *cobra.Command {
 		a.callCommand(),
 		a.dealCommand(),
 		a.callsCommand(),
+		a.documentCommand(),
 		a.queryCommand(),
 		a.invokeCommand(),
 		a.completeCommand(),

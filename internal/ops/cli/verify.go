@@ -34,7 +34,8 @@ type verified struct {
 	Parent *inspect.Parent `json:"parent,omitempty"`
 	Deal   *inspect.Deal   `json:"deal,omitempty"`
 	// PayloadChecked says that the call had the payload in --payload.
-	PayloadChecked bool `json:"payload_checked"`
+	PayloadChecked bool             `json:"payload_checked"`
+	Documents      []provenDocument `json:"documents,omitempty"`
 	// Note says what a proof does not show, where the other fields might suggest that it does.
 	Note string `json:"note,omitempty"`
 }
@@ -64,6 +65,8 @@ func (a *app) verifyCommand() *cobra.Command {
 	payloadFiles := cmd.Flags().StringArray("payload",
 		nil, "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
 			"stores that; for a deal, give one for each leg")
+	cmd.Flags().StringArray("attachment", nil,
+		"also require that this `file` is a document of the call, of a leg or of the result; may be repeated")
 	cmd.Flags().StringSlice("validators", nil,
 		"trust these `keys` as the ledger's validators, instead of asking who is in office")
 	cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
@@ -100,8 +103,10 @@ func (a *app) verifyCommand() *cobra.Command {
 			return err
 		}
 		if untrusted.Format == proof.EvidenceFormat {
-			if withPayload {
-				return usageError{errors.New("--payload is for the proof of a call, and this is a freeze's evidence")}
+			for _, flag := range []string{"payload", "attachment"} {
+				if cmd.Flags().Changed(flag) {
+					return usageError{fmt.Errorf("--%s is for the proof of a call, and this is a freeze's evidence", flag)}
+				}
 			}
 			return a.verifyEvidence(cmd, known, encoded)
 		}
@@ -133,6 +138,9 @@ func (a *app) verifyCommand() *cobra.Command {
 			Key:        proven.Key, Result: proven.Result, Waived: proven.Waived, Agreed: proven.Agreed,
 			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
 			PayloadChecked: withPayload, Deal: inspect.DealOf(proven.Deal.Status()),
+		}
+		if result.Documents, err = outcomeDocuments(cmd, &untrusted, proven); err != nil {
+			return err
 		}
 		if proven.Agreed {
 			if result.Note, err = checkAgreement(cmd, network, source.Name, &proven.Outcome); err != nil {
@@ -179,6 +187,7 @@ func (v verified) write(w io.Writer) {
 	}
 	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
 		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
+	writeProvenDocuments(w, v.Documents)
 	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
 	if v.Note != "" {
 		fmt.Fprintf(w, "note\t%s\n", v.Note)

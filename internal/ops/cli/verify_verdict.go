@@ -26,7 +26,8 @@ type verifiedVerdict struct {
 	Deal  string       `json:"deal,omitempty"`
 	Terms inspect.Data `json:"terms,omitempty"`
 	// Waived says that the destination's admin gave up the call's Commit, Abort or Abandon.
-	Waived bool `json:"waived,omitempty"`
+	Waived    bool             `json:"waived,omitempty"`
+	Documents []provenDocument `json:"documents,omitempty"`
 }
 
 func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *proof.Proof) error {
@@ -44,10 +45,15 @@ func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *pr
 		}); err != nil {
 		return err
 	}
+	documents, err := provenDocuments(cmd, untrusted, []string{"call", "result"}, proven.Attachments,
+		proven.ResultAttachments)
+	if err != nil {
+		return err
+	}
 	result := verifiedVerdict{
 		provenCall: provenCallOf(proven.Peer, untrusted.Ledger, proven.Pair, proven.Index, proven.Reason),
 		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
-		Deal: hex.EncodeToString(proven.Deal), Terms: proven.Terms, Waived: proven.Waived(),
+		Deal: hex.EncodeToString(proven.Deal), Terms: proven.Terms, Waived: proven.Waived(), Documents: documents,
 	}
 	return Print(cmd, result, result.write)
 }
@@ -56,7 +62,7 @@ func (v verifiedVerdict) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(),
 		v.Pair, v.Index)
 	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", ending(v.Verdict, v.Reason), v.Time.Format(timeToMillisecond))
-	if v.Deal != "" {
+	if writeProvenDocuments(w, v.Documents); v.Deal != "" {
 		fmt.Fprintf(w, "deal\t%s\n", v.Deal)
 		writeTerms(w, v.Terms)
 	}

@@ -110,6 +110,23 @@ type Call struct {
 	Agreed        bool      `json:"agreed,omitempty"`
 	Parent        *Parent   `json:"parent,omitempty"`
 	Token         string    `json:"token,omitempty"`
+	// A deal has its attachments in its legs.
+	Attachments       []Attachment `json:"attachments,omitempty"`
+	ResultAttachments []Attachment `json:"result_attachments,omitempty"`
+}
+
+// Attachment names a document.
+type Attachment struct {
+	ID   string `json:"id"`
+	Size uint64 `json:"size"`
+}
+
+// AttachmentsOf returns nil for none.
+func AttachmentsOf(attachments ...*ferryv1.Attachment) (shown []Attachment) {
+	for _, a := range attachments {
+		shown = append(shown, Attachment{a.GetId(), a.GetSize()})
+	}
+	return shown
 }
 
 // Parent is the call whose handler made another.
@@ -136,7 +153,8 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
 		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token, Agreed: s.Agreed,
-		InvokedHeight: s.InvokedHeight,
+		InvokedHeight: s.InvokedHeight, Attachments: AttachmentsOf(s.Attachments...),
+		ResultAttachments: AttachmentsOf(s.ResultAttachments...),
 	}
 }
 

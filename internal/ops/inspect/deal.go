@@ -21,7 +21,8 @@ type Leg struct {
 	Pair  Pair   `json:"pair"`
 	Index uint64 `json:"index"`
 	// State is "prepared", "committed" or "rolled back", once the leg has been heard from.
-	State string `json:"state,omitempty"`
+	State       string       `json:"state,omitempty"`
+	Attachments []Attachment `json:"attachments,omitempty"`
 }
 
 // DealOf returns nil for nil.
@@ -32,7 +33,7 @@ func DealOf(d *ferryv1.Deal) *Deal {
 	deal := &Deal{ID: d.Id, Terms: d.Terms, Committing: d.Committing, InDoubt: d.InDoubt}
 	for _, leg := range d.Legs {
 		state := strings.TrimSuffix(strings.TrimPrefix(words(leg.State), "state "), "unspecified")
-		deal.Legs = append(deal.Legs, Leg{pairOf(leg.Pair), leg.Index, state})
+		deal.Legs = append(deal.Legs, Leg{pairOf(leg.Pair), leg.Index, state, AttachmentsOf(leg.Attachments...)})
 	}
 	return deal
 }

@@ -380,6 +380,9 @@ func (v *visit) pair(e *PairEnd) {
 		v.add(hold(e))
 		return
 	}
+	if e.awaitsSoundDocument() {
+		return
+	}
 	// A worker sees a call once it is final, and its vote needs a block of its own.
 	patience := 2*v.leg(e.Pair.Destination()) + slack
 	key, progress := waitKey{StalledPair, e.Pair.String()}, e.Head()

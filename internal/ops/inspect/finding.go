@@ -226,6 +226,17 @@ func hold(e *PairEnd) Finding {
 		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)
 		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its "+
 			"deadline or the stall limit", e.Pair.To)
+		if e.HoldDetail == "has_attachments" {
+			f.Next += "; the call has attachments, so only a worker that says it reads them is offered it"
+		}
+	case HoldDocument:
+		id, trouble, _ := strings.Cut(e.HoldDetail, ": ")
+		f.Problem = fmt.Sprintf("index %d has waited %v for its document %.64s", e.Head(), held, id)
+		if trouble != "" {
+			f.Problem += ": " + quote(trouble)
+		}
+		f.Next = fmt.Sprintf("see that %s and %s each run a gateway that can use its store, and that a relay of this "+
+			"release reaches both; otherwise the call is rolled back at its deadline", f.From, f.To)
 	case HoldUnacked:
 		f.Problem = fmt.Sprintf("index %d has waited %v for %s to ack earlier results", e.Head(), held, f.From)
 		f.Next = fmt.Sprintf("check both routes with `ferry status %s %s`", f.From, f.To)

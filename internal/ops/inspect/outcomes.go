@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,15 @@ var rollbackAdvice = map[string]string{
 		"the ledgers' clocks",
 	"stalled": "have whoever runs CALLEE start its worker, or give its contract what it waits for",
 	"failed":  "have whoever runs CALLEE correct its contract",
+}
+
+// documentAdvice takes its place for the broker's codes about attachments.
+var documentAdvice = map[string]string{
+	"no_attachments":  "send them without attachments, or have the contract of CALLEE set ReadsAttachments",
+	"has_attachments": "have the worker of CALLEE run, and say that it reads attachments",
+	"no_store":        "have whoever runs CALLEE set `documents` in the network file",
+	"over_quota":      "have the admin of CALLEE erase some of the documents of PEER, or run `ferry admin document-quota`",
+	"document_erased": "upload the document again, since a member takes back none that it has erased",
 }
 
 func seconds(ms int64) time.Duration {
@@ -121,7 +131,11 @@ func rolledBack(r *Route, callee string, flow Flow) Finding {
 	if len(flow.Text) > 0 {
 		problem += ": " + quote(string(flow.Text))
 	}
-	next := fill(rollbackAdvice[flow.Reason], "CALLEE", callee, "PEER", r.From)
+	advice := rollbackAdvice[flow.Reason]
+	if flow.Reason != "refused" {
+		advice = cmp.Or(documentAdvice[string(flow.Text)], advice)
+	}
+	next := fill(advice, "CALLEE", callee, "PEER", r.From)
 	return flowFinding(RolledBackCalls, r, callee, problem, next+clears)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -16,6 +17,7 @@ const (
 	HoldWorker   = "worker"
 	HoldUnacked  = "unacked"
 	HoldHandler  = "handler"
+	HoldDocument = "document"
 )
 
 // PairEnd is a pair as one of its ledgers sees it, with the counters of R1.
@@ -61,6 +63,14 @@ func (e *PairEnd) Head() uint64 {
 		return cmp.Or(e.HeldIndex, e.Callback+1)
 	}
 	return e.Inbound + 1
+}
+
+// documentPatience is how long a large document may take before that is worth a look, if no gateway reports a trouble.
+const documentPatience = time.Minute
+
+// awaitsSoundDocument reports whether the head waits for one that seems to be on its way.
+func (e *PairEnd) awaitsSoundDocument() bool {
+	return e.Hold == HoldDocument && !strings.Contains(e.HoldDetail, ":") && e.HeldFor() < documentPatience
 }
 
 // HeldFor is how long the head has been held.

@@ -258,6 +258,9 @@ func (t *Trace) waitOnPair(end *PairEnd, otherwise string) {
 	switch {
 	case end.Hold == HoldWorker && end.HeldMS < usualTargetMS:
 		otherwise = "the vote of the worker of " + end.Pair.To
+	case end.awaitsSoundDocument():
+		otherwise = fmt.Sprintf("the document %.64s of index %d, which is on its way to %s", end.HoldDetail, end.Head(),
+			end.Pair.Destination())
 	case end.Hold != "":
 		t.blame(hold(end))
 		return

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/threads"
+	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
@@ -29,6 +30,13 @@ func runGateway(ctx context.Context, p *process) error {
 	if p.Repaced != nil {
 		limits = p.Repaced.Limits
 	}
+	var documents blob.Store
+	if location, folder := p.Layout.DocumentStore(l); location != "" {
+		var err error
+		if documents, err = blob.Open(location, folder); err != nil {
+			return hint.Next(err, "check `documents` in the network file, and see docs/documents.md")
+		}
+	}
 	err := gateway.Run(ctx, gateway.Config{
 		Network: p.Network.Name, Ledger: l.Name,
 		Nodes:      ofNodes(p, func(place netfile.Process) []ledger.Node { return ledger.NodesOf(place.Ledger) }),
@@ -38,7 +46,7 @@ func runGateway(ctx context.Context, p *process) error {
 			Host: p.Host, CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile,
 			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
 		},
-		Limits: limits, Witness: witnessOf(p),
+		Limits: limits, Witness: witnessOf(p), Documents: documents,
 		Ready: p.Ready, Explain: p.Waiting, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {

@@ -34,7 +34,7 @@ type s3 struct {
 func openS3(address *url.URL) (*s3, error) {
 	secure := address.Scheme == "https"
 	signer, errSigner := credentialsInEnvironment(address.Host)
-	transport, errTransport := newTransport(secure)
+	transport, errTransport := NewTransport(secure)
 	encryption, errEncryption := encryptionInEnvironment()
 	if err := errors.Join(errSigner, errTransport, errEncryption); err != nil {
 		return nil, err

@@ -22,7 +22,8 @@ var stallLimit = 20 * time.Second
 // transport carries requests to a store, past whatever stands in front of it.
 type transport struct{ http.RoundTripper }
 
-func newTransport(secure bool) (http.RoundTripper, error) {
+// NewTransport returns one for the client of any bucket.
+func NewTransport(secure bool) (http.RoundTripper, error) {
 	plain, err := minio.DefaultTransport(secure)
 	if err != nil {
 		return nil, err

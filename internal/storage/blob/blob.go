@@ -29,7 +29,7 @@ type Store interface {
 	Destroy(ctx context.Context, folder string) error
 }
 
-// Open returns a ledger's part of a directory, or of a bucket's URL. It does no I/O.
+// Open returns a ledger's folder in a directory, or at a bucket's URL. It does no I/O.
 func Open(location, ledger string) (Store, error) {
 	if !strings.Contains(location, "://") {
 		return directory{location, ledger}, nil

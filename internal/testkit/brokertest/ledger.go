@@ -70,6 +70,8 @@ type Ledger struct {
 	Blocks []Block
 	// PartOf, if set, has a block do its queued work after each so many transactions.
 	PartOf int
+	// Attaches has its gateway sign as one that knows of attachments.
+	Attaches bool
 	// Begun, if set, is shown each block before its transactions.
 	Begun func(*broker.Block)
 
@@ -158,6 +160,9 @@ func (l *Ledger) View() *broker.View { return l.Broker.View(l.State) }
 func (l *Ledger) Sign(label string, ops ...txn.Op) []byte {
 	key := Key(label)
 	session := txn.Session{Signer: public(key)}
+	if l.Attaches {
+		session = session.Marked()
+	}
 	l.sequences[session]++
 	batch := txn.Batch{Session: session, Sequence: l.sequences[session], Ops: ops}
 	return batch.Sign(txn.Target{Network: Network, Ledger: l.Name}, key)

@@ -22,6 +22,7 @@ const pingAfter = 2 * time.Second
 type Link struct {
 	ferryv1connect.GatewayServiceClient
 	Conn
+	Documents ferryv1connect.DocumentServiceClient
 }
 
 // Conn is the part of an rpc.Client that a Set needs.
@@ -56,5 +57,7 @@ func Dial(address string, key ed25519.PublicKey, token string) (Link, error) {
 	if err != nil {
 		return Link{}, fmt.Errorf("gateway %s: %w", address, err)
 	}
-	return Link{ferryv1connect.NewGatewayServiceClient(conn.Client), conn}, nil
+	return Link{
+		ferryv1connect.NewGatewayServiceClient(conn.Client), conn, ferryv1connect.NewDocumentServiceClient(conn.Client),
+	}, nil
 }

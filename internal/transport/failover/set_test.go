@@ -55,7 +55,7 @@ func setOf(delays ...time.Duration) (*Set, []*gateway) {
 	for i, delay := range delays {
 		gateways[i] = &gateway{}
 		gateways[i].delay.Store(int64(delay))
-		links[i] = Link{ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateways[i])), gateways[i]}
+		links[i] = Link{ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateways[i])), gateways[i], nil}
 	}
 	return NewSet(links...), gateways
 }

@@ -331,6 +331,16 @@ type Queue struct {
 	Passed uint64
 }
 
+// HasNotice reports whether a section has one of a kind.
+func HasNotice(section []byte, kind NoticeKind) bool {
+	for notice := range Notices(section) {
+		if notice.Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
 // HasRareNotice reports whether a section has any of those.
 func HasRareNotice(section []byte) bool {
 	for notice, err := range Notices(section) {

@@ -68,8 +68,8 @@ func (op *Op) readDocument(r *codec.Reader) {
 	op.Service, op.Action, op.Index, op.Body = r.Text(), Action(r.Byte()), r.Uint(), r.Bytes()
 }
 
-// attached gathers the lists of a Ballot's votes. Any other operation has its own.
-func (op *Op) attached() document.Lists {
+// Attached gathers the lists of a Ballot's votes. Any other operation has its own.
+func (op *Op) Attached() document.Lists {
 	if op.Kind != Ballot {
 		return op.Attachments
 	}

@@ -184,7 +184,7 @@ func (op *Op) MaxSize() int {
 }
 
 func (op *Op) append(out []byte) []byte {
-	if lists := op.attached(); lists != nil {
+	if lists := op.Attached(); lists != nil {
 		out = lists.Append(append(out, attachedPrefix))
 	}
 	if op.Kind == Send && len(op.Terms) > 0 {

@@ -29,7 +29,7 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
-	if op.Kind == Document || op.attached() != nil {
+	if op.Kind == Document || op.Attached() != nil {
 		return document.Rules
 	}
 	onTerms := op.OnTerms || slices.ContainsFunc(op.Votes, func(c Cast) bool { return c.Answer.OnTerms() })

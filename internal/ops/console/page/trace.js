@@ -3,12 +3,15 @@
 import { byId, element, named, show } from "./dom.js";
 import { get, messageOf, pause, pollMs } from "./server.js";
 import { choose, chosen } from "./view.js";
-import { duration, moment, pairName } from "./words.js";
+import { duration, moment, number, pairName } from "./words.js";
 
 const input = /** @type {HTMLInputElement} */ (byId("key"));
 
 /** The search in progress. One that has been replaced ends. */
 let search = { key: "" };
+
+/** @param {import("./words.js").Attachment[]} attachments */
+const documents = (attachments) => attachments.map(({ id, size }) => `${id}, ${number(size)} bytes`).join("; ");
 
 /** @param {import("./words.js").Trace} trace */
 function timeline({ service, call, steps = [], waits_for, next }) {
@@ -20,6 +23,8 @@ function timeline({ service, call, steps = [], waits_for, next }) {
     Legs: call.deal?.legs.map((leg) => `${leg.pair.to}, index ${leg.index}`).join("; "),
     Outcome: [call.verdict, call.reason].filter(Boolean).join(": ") || (call.index ? "not known yet" : call.stage),
     [call.verdict === "executed" ? "Result" : "Refusal"]: result,
+    Documents: documents([...(call.attachments ?? []), ...(call.deal?.legs.flatMap((leg) => leg.attachments ?? []) ?? [])]),
+    "With the result": documents(call.result_attachments ?? []),
     Token: call.token,
     Handler: call.waived && "waived: it never ran for this outcome",
     Cancel: call.cancel_sent && "sent",

@@ -18,7 +18,9 @@
  *   calls: Calls[], findings: Finding[], more: Record<string, number>, problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
  * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: string | {base64: string},
  *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean, token?: string,
- *   deal?: {id: string, in_doubt?: boolean, legs: {pair: Pair, index: number}[]}}} Call
+ *   deal?: {id: string, in_doubt?: boolean, legs: {pair: Pair, index: number, attachments?: Attachment[]}[]},
+ *   attachments?: Attachment[], result_attachments?: Attachment[]}} Call
+ * @typedef {{id: string, size: number}} Attachment
  * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string, time?: string}[], waits_for?: string, next?: string}} Trace
  * @typedef {"rate" | "lag" | "open"} Measure
  */

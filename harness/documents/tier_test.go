@@ -1,0 +1,5 @@
+package documents_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("harness/documents") }
