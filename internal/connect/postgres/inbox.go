@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -62,9 +63,14 @@ func (t *term) apply(ctx context.Context, pair string) {
 func (t *term) announce(ctx context.Context) {
 	s := t.setback(t.Service+" to listeners", "announcing")
 	for more := true; more && ctx.Err() == nil; {
-		if err := t.own.QueryRow(ctx, "SELECT ferry.announce($1, $2)", t.id, t.Service).Scan(&more); err != nil {
+		const query = "SELECT since::text, more FROM ferry.announce($1, $2, $3::text::xid8)"
+		var since string // The row comes before the commit, which may fail.
+		err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&since, &more)
+		if err != nil {
 			more = true
 			t.fail(ctx, s, err)
+		} else {
+			t.announced = since
 		}
 	}
 }
