@@ -94,7 +94,7 @@ func (b *Block) enrolService(service string) {
 // refuseUnaware turns down what a gateway that knows of no attachments sends for a service that may have meant some.
 // That gateway would have dropped them from the request (A2).
 func (b *Block) refuseUnaware(session txn.Session, op *txn.Op) (refusal event.Result) {
-	mayAttach := op.Kind == txn.Send || op.Kind == txn.Vote || op.Kind == txn.Ballot || op.Kind == txn.Complete
+	mayAttach := op.Kind == txn.Send || op.Kind == txn.Vote || op.IsBallot() || op.Kind == txn.Complete
 	if session.KnowsAttachments() || !mayAttach || !b.book().inUse {
 		return refusal
 	}

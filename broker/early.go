@@ -30,7 +30,7 @@ func (b *Block) offersAre(p *pair, first, last uint64, digest route.Hash) bool {
 	for _, call := range b.undecided(p, first, last) {
 		size += len(call.Body)
 		hidden := call.DeadlineMs < p.cutoffMs || b.remark(p, call.Index).doom != contract.Executed
-		if hidden || call.Leg || size > txn.EarlyBytes {
+		if hidden || call.Leg || call.Parcel != nil || size > txn.EarlyBytes {
 			return false
 		}
 		seen.Add(call.Index, call.DeadlineMs, call.Long, call.Body)

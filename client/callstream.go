@@ -26,7 +26,7 @@ func (f flight) message() *ferryv1.Call {
 	}
 	return &ferryv1.Call{
 		From: c.From, To: c.To, Lane: c.Lane, Key: c.Key, After: f.after, TimeoutMs: c.TimeoutMs, Payload: c.Payload,
-		Long: c.Long, Legs: c.Legs,
+		Long: c.Long, Legs: c.Legs, Attachments: c.Attachments,
 	}
 }
 

@@ -207,7 +207,7 @@ func (c *Client) checkAttaching(ctx context.Context, service string, lists ...[]
 			continue
 		}
 		_, err := c.Describe(ctx, service, attachments[0].GetId())
-		if err != nil && !hasCause(err, ferryv1.Cause_CAUSE_ERASED) {
+		if err != nil && !hasCause(err, ferryv1.Cause_CAUSE_ERASED) && !hasCause(err, ferryv1.Cause_CAUSE_HISTORY_LOST) {
 			return err
 		}
 		c.documents.enrolled.Store(service, true)

@@ -71,7 +71,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 		ReadsAttachments: w.ReadsAttachments,
-		Early: w.Early || !w.Shared,
+		Early:            w.Early || !w.Shared,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)

@@ -26,6 +26,7 @@ var (
 func Contract() contract.Contract {
 	return contract.Contract{
 		Send: send, Execute: execute, Callback: settle, Rollback: rollback, Timer: complete, Query: query,
+		ReadsAttachments: true,
 	}
 }
 

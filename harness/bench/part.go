@@ -277,7 +277,8 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 		own.Load.Add(driver.Stats())
 		own.ShownUs[driver.Ledger] = shownUs[i]
 	}
-	return own, nil
+	own.Load.Documents, err = load.ReadBack(ctx, p.drivers)
+	return own, err
 }
 
 // awaitQuiet waits for the load's streams, and then for the handshakes of the start to die down.

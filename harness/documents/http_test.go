@@ -76,10 +76,11 @@ func TestPlainHTTPUploadsReadsRangesAndErases(t *testing.T) {
 	c.expect(404, "GET", strings.Replace(path, "=echo", "=desk", 1), nil)
 	c.expect(400, "GET", "/documents/..%2f..%2fnetwork.toml?service=echo", nil)
 
-	var made struct{ Token string }
-	c.Decode(c.OK("admin", "token", "create", "port", "clerk", "--services", "desk", "--json"), &made)
-	curl{c.world, 0, made.Token}.expect(403, "GET", path, nil)
-	curl{c.world, 0, made.Token}.expect(403, "DELETE", path, nil)
+	c.OK("admin", "token", "create", "port", "clerk", "--services", "desk")
+	clerk, err := identity.LoadToken(c.Layout.Token("port", "clerk"))
+	c.Must(err)
+	curl{c.world, 0, clerk}.expect(403, "GET", path, nil)
+	curl{c.world, 0, clerk}.expect(403, "DELETE", path, nil)
 	curl{c.world, 0, "wrong"}.expect(401, "GET", path, nil)
 
 	c.expect(200, "DELETE", path, nil)
@@ -96,7 +97,7 @@ func TestABadUploadIsRefusedAndACutOneIsResumed(t *testing.T) {
 		t.Errorf("a wrong hash gets %s, and leaves %v", answer, c.holders(c.store("port"), content))
 	}
 	c.expect(400, "PUT", "/documents?service=echo", nil)
-	c.expect(400, "PUT", "/documents?service=echo&upload=guessable", content)
+	c.expect(400, "PUT", "/documents?service=echo&upload=guessable", content[:1])
 	endless, feed := io.Pipe()
 	defer feed.Close()
 	res, err := c.try("PUT", "/documents?service=echo", endless, limit.DocumentBytes+1)

@@ -70,3 +70,17 @@ func TestA3AWorkerThatDoesNotReadAttachmentsIsOfferedNoCallThatHasAny(t *testing
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk"}, 0, "")
 	w.expectEnd(call, ferryv1.Reason_REASON_STALLED, "has_attachments")
 }
+
+// A sender's calls, and calls that are made at once, share a stream.
+func TestCallsOnAStreamKeepTheirDocuments(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	content := random(100)
+	attached, sender := w.upload(w.port, "echo", content), w.port.NewSender()
+	pending, err := sender.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: attached})
+	w.Must(err)
+	_, err = pending.Wait(w.Ctx)
+	w.Must(err)
+	w.Eventually("trace k", "executed", attached[0].Id)
+	w.expectContent(w.customs, "echo", attached[0].Id, content)
+}

@@ -66,6 +66,9 @@ type Driver struct {
 	// twice marks the calls that are sent twice, and failing lists by pair those whose handlers fail.
 	twice   []bool
 	failing map[uint32][]uint32
+	// documents are by their calls' numbers, and uploaded has the calls that can be sent at last.
+	documents map[uint32]*document
+	uploaded  queue
 
 	started   chan struct{}
 	start     time.Time
@@ -80,7 +83,7 @@ type Driver struct {
 // New draws the ledger's calls into its record. It does no I/O.
 func New(config Config) (*Driver, error) {
 	d := &Driver{Config: config, started: make(chan struct{}), failing: map[uint32][]uint32{}}
-	d.keys.byNumber = map[uint32]string{}
+	d.keys.byNumber, d.documents = map[uint32]string{}, map[uint32]*document{}
 	var links []failover.Link
 	for _, gateway := range config.Gateways {
 		link, err := failover.Dial(gateway.Address, gateway.Key, config.Token)
@@ -105,6 +108,9 @@ func New(config Config) (*Driver, error) {
 	d.twice = make([]bool, len(calls))
 	for number, call := range calls {
 		d.twice[number] = call.Behaviour&scenario.SendTwice != 0
+		if call.DocumentBytes > 0 {
+			d.documents[uint32(number)] = &document{size: int64(call.DocumentBytes)}
+		}
 		if call.Behaviour&scenario.CallbackFails != 0 {
 			d.failing[call.Pair] = append(d.failing[call.Pair], uint32(number))
 		}
@@ -157,6 +163,7 @@ func (d *Driver) Run(ctx context.Context, ready func()) error {
 	workers.Go(func() { d.withdraw(ctx) })
 	workers.Go(func() { d.lookUp(ctx) })
 	workers.Go(func() { d.waive(ctx) })
+	workers.Go(func() { d.upload(ctx) })
 	if opened.Wait(); ctx.Err() == nil {
 		ready()
 	}

@@ -165,6 +165,13 @@ func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
 			d.counts.resent.Add(1)
 		}
 	}
+	for !s.full() {
+		number, ok := d.uploaded.pop(nowUs)
+		if !ok {
+			break
+		}
+		d.first(inFlight, number, nowUs)
+	}
 	first := s.next
 	for ; nowUs >= s.heldUs && s.next < d.Calls.Len() && !s.full(); s.next++ {
 		scheduledUs := d.Calls.Call(s.next).ScheduledUs
@@ -174,10 +181,8 @@ func (d *Driver) fill(inFlight *flight, nowUs, openedUs int64) {
 		if scheduledUs >= openedUs { // Waiting for a gateway to come back is not the generator's lateness.
 			d.lateness.add(nowUs - max(scheduledUs, s.heldUs))
 		}
-		key := d.newKey(s.next)
-		d.add(inFlight, s.next, key, nowUs)
-		if d.twice[s.next] {
-			d.again(inFlight, s.next, key, nowUs)
+		if d.documents[s.next] == nil {
+			d.first(inFlight, s.next, nowUs)
 		}
 	}
 	d.counts.sent.Add(int64(s.next - first))
@@ -204,6 +209,14 @@ func (s *sender) full() bool {
 	return len(s.request.Calls) >= pace.FullCalls || len(s.payloads) >= pace.FullBytes
 }
 
+func (d *Driver) first(inFlight *flight, number uint32, nowUs int64) {
+	key := d.newKey(number)
+	d.add(inFlight, number, key, nowUs)
+	if d.twice[number] {
+		d.again(inFlight, number, key, nowUs)
+	}
+}
+
 func (d *Driver) again(inFlight *flight, number uint32, key string, nowUs int64) {
 	d.Calls.Resent(d.id(number))
 	d.add(inFlight, number, key, nowUs)
@@ -222,7 +235,10 @@ func (d *Driver) add(inFlight *flight, number uint32, key string, nowUs int64) {
 	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService],
 		uint32(pair.Lane)
 	out.Key, out.TimeoutMs, out.Payload = key, call.TimeoutMs, s.payloads[start:]
-	out.Long = call.Spec.Behaviour&app.Defer != 0
+	out.Long, out.Attachments = call.Spec.Behaviour&app.Defer != 0, nil
+	if doc := d.documents[number]; doc != nil {
+		out.Attachments = []*ferryv1.Attachment{doc.attachment}
+	}
 	inFlight.attempts = append(inFlight.attempts, attempt{sentUs: nowUs, number: number})
 }
 

@@ -67,7 +67,9 @@ type Stats struct {
 	Lateness     Lateness
 	LongestWrite time.Duration
 	Resent       int64
-	Refusals     map[string]Refusal
+	// Documents counts those that ReadBack found whole.
+	Documents int
+	Refusals  map[string]Refusal
 }
 
 // Add adds other into s.
@@ -79,6 +81,7 @@ func (s *Stats) Add(other *Stats) {
 	s.Lateness.SumUs += other.Lateness.SumUs
 	s.LongestWrite = max(s.LongestWrite, other.LongestWrite)
 	s.Resent += other.Resent
+	s.Documents += other.Documents
 	for cause, refusal := range other.Refusals {
 		if s.Refusals == nil {
 			s.Refusals = map[string]Refusal{}

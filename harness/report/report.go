@@ -198,6 +198,8 @@ type Load struct {
 	// LongestWriteMS tells lateness that a gateway caused, by not reading, from the generator's own.
 	LongestWriteMS Number `json:"longest_write_ms"`
 	Resent         int64  `json:"resent"`
+	// Documents were read back at their destinations.
+	Documents int `json:"documents,omitempty"`
 }
 
 // Second is one second of the run. Offered and OffFloor go by the time that calls were scheduled for.
@@ -314,6 +316,6 @@ func (run *Run) load() Load {
 	mean := milliseconds(run.Load.Lateness.Mean().Microseconds())
 	return Load{
 		Quantiles{late(0.5), late(0.99), late(0.999), late(1), mean},
-		milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent,
+		milliseconds(run.Load.LongestWrite.Microseconds()), run.Load.Resent, run.Load.Documents,
 	}
 }

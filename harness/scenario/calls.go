@@ -32,6 +32,7 @@ type Call struct {
 	// Pair indexes Plan.Pairs.
 	Pair                      uint32
 	RequestBytes, ResultBytes uint32
+	DocumentBytes             uint32
 	TimeoutMS, StallMS        uint32
 	ExecuteUS                 uint32
 	Behaviour                 Behaviour
@@ -244,6 +245,9 @@ func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 	call := Call{
 		At: Seconds(at), RequestBytes: drawSize(random, traffic.RequestBytes),
 		ResultBytes: drawSize(random, traffic.ResultBytes),
+	}
+	if traffic.DocumentBytes != nil {
+		call.DocumentBytes = max(1, drawSize(random, traffic.DocumentBytes))
 	}
 	if hot := s.cumulative == nil; hot {
 		call.Pair = s.pairs[random.IntN(len(s.pairs))]

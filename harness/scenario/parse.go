@@ -304,8 +304,9 @@ func (c *checker) ends(path, from, to string) int {
 }
 
 func (c *checker) traffic(path string, t Traffic) {
-	c.sizes(path+"request_bytes", t.RequestBytes)
-	c.sizes(path+"result_bytes", t.ResultBytes)
+	c.sizes(path+"request_bytes", t.RequestBytes, mostBodyBytes)
+	c.sizes(path+"result_bytes", t.ResultBytes, mostBodyBytes)
+	c.sizes(path+"document_bytes", t.DocumentBytes, limit.DocumentBytes)
 	if c.file.Has(path + "timeouts") {
 		var shares []*float64
 		for i := range t.Timeouts {
@@ -358,7 +359,7 @@ func (c *checker) traffic(path string, t Traffic) {
 	}
 }
 
-func (c *checker) sizes(path string, sizes []Size) {
+func (c *checker) sizes(path string, sizes []Size, mostBytes float64) {
 	if !c.file.Has(path) {
 		return
 	}
@@ -366,7 +367,7 @@ func (c *checker) sizes(path string, sizes []Size) {
 	for i := range sizes {
 		entry := fmt.Sprintf("%s[%d].", path, i)
 		c.require(entry, "range")
-		c.span(entry+"range", sizes[i].Range, mostBodyBytes)
+		c.span(entry+"range", sizes[i].Range, mostBytes)
 		shares = append(shares, &sizes[i].Share)
 	}
 	c.whole(path, shares)

@@ -136,6 +136,9 @@ func (t Traffic) inherit(outer Traffic) Traffic {
 	if t.ResultBytes == nil {
 		t.ResultBytes = outer.ResultBytes
 	}
+	if t.DocumentBytes == nil {
+		t.DocumentBytes = outer.DocumentBytes
+	}
 	if t.Timeouts == nil {
 		t.Timeouts = outer.Timeouts
 	}

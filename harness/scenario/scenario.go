@@ -84,10 +84,12 @@ type Terms struct {
 
 // Traffic is what calls look like. A class or a hot entry inherits each field that it leaves out.
 type Traffic struct {
-	RequestBytes []Size    `toml:"request_bytes"`
-	ResultBytes  []Size    `toml:"result_bytes"`
-	Timeouts     []Timeout `toml:"timeouts"`
-	App          *App      `toml:"app"`
+	RequestBytes []Size `toml:"request_bytes"`
+	ResultBytes  []Size `toml:"result_bytes"`
+	// DocumentBytes, if set, gives each call one document.
+	DocumentBytes []Size    `toml:"document_bytes"`
+	Timeouts      []Timeout `toml:"timeouts"`
+	App           *App      `toml:"app"`
 }
 
 // Class is a share of the rate on a set of routes.

@@ -84,7 +84,7 @@ func Serve(ctx context.Context, ferry *client.Client, config Config, ready func(
 	ready()
 	worker := client.Worker{
 		Service: config.Service, Cursor: cursor, Vote: s.vote, Commit: s.commit,
-		MaxRun: maxRun, Concurrency: runsOnCPU, Shared: config.Copies > 1, Early: true,
+		MaxRun: maxRun, Concurrency: runsOnCPU, Shared: config.Copies > 1, Early: true, ReadsAttachments: true,
 	}
 	if config.MostWait > 0 {
 		worker.Concurrency = runsAtDatabase

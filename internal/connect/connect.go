@@ -23,7 +23,9 @@ type Config struct {
 	Connections int
 	// ReadsTerms says that the member's system checks each leg against its deal's terms.
 	ReadsTerms bool
-	Logger     *slog.Logger
+	// ReadsAttachments says that it heeds the documents of the calls that it gets.
+	ReadsAttachments bool
+	Logger           *slog.Logger
 	// Ready hears whether the connector is at work.
 	Ready func(bool)
 	// Gauges, unless nil, hears of the lag.

@@ -37,9 +37,9 @@ func Deadline(offer *ferryv1.Offer) time.Time {
 
 // VoteOn turns an app's accept, refuse or defer into a vote. An app that accepts has reserved durably, and will obey
 // the verdict. That is all that a deal asks of a leg that prepares.
-func VoteOn(offer *ferryv1.Offer, answer string, result []byte) client.Vote {
+func VoteOn(offer *ferryv1.Offer, answer string, result []byte, documents ...string) client.Vote {
 	return client.Vote{
 		Refuse: answer == "refuse", Defer: answer == "defer", Prepare: answer == "accept" && offer.Deal != nil,
-		Result: result,
+		Result: result, Attachments: Attach(documents),
 	}
 }

@@ -97,6 +97,7 @@ func (h *Host) preview(delivery *route.Delivery) {
 }
 
 // previewsOf returns each wanted service's calls: as many of each pair's first as one ballot can name, and no leg.
+// A call with documents waits for them (A3).
 func previewsOf(
 	delivery *route.Delivery, ledger string, wanted func(string) bool,
 ) map[string]*ledgerv1.IncomingResponse {
@@ -107,8 +108,8 @@ func previewsOf(
 			if r.Err() != nil {
 				return nil // Its block will freeze the source.
 			}
-			if m.Kind != route.Call || m.Leg || len(m.Body) > txn.EarlyBytes || !wanted(m.Pair.To) ||
-				counts[m.Pair] == txn.EarlyCalls || sizes[m.Pair.To] >= previewBytes {
+			if m.Kind != route.Call || m.Leg || m.Parcel != nil || len(m.Body) > txn.EarlyBytes ||
+				!wanted(m.Pair.To) || counts[m.Pair] == txn.EarlyCalls || sizes[m.Pair.To] >= previewBytes {
 				continue
 			}
 			counts[m.Pair]++

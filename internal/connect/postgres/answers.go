@@ -26,6 +26,7 @@ type answer struct {
 	index                   uint64
 	verdict, reason, detail string
 	result                  []byte
+	documents               string
 	err                     error
 }
 
@@ -161,6 +162,7 @@ func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
 	if status.GetStage() == ferryv1.Stage_STAGE_SETTLED && status.SettledHeight < r.Horizon {
 		a.verdict, a.reason = connect.Word(status.Verdict), connect.Word(status.Reason)
 		a.detail, a.result = detail(status.Verdict, status.Result), status.Result
+		a.documents = attached(status.ResultAttachments)
 	}
 	return err
 }
@@ -168,7 +170,7 @@ func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
 func (l *line) record(ctx context.Context, page []flight, answers []answer) error {
 	var ordinals []int64
 	var indexes []uint64
-	var verdicts, reasons, details []string
+	var verdicts, reasons, details, documents []string
 	var results [][]byte
 	ended := false
 	for i, a := range answers {
@@ -178,6 +180,7 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 				l.recalls.Load().answered(page[i].Key)
 			}
 			verdicts, reasons = append(verdicts, a.verdict), append(reasons, a.reason)
+			documents = append(documents, a.documents)
 			details, results, ended = append(details, a.detail), append(results, a.result), ended || a.verdict != ""
 		}
 	}
@@ -185,8 +188,8 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 		return nil
 	}
 	err := l.sending.Try(ctx, func(crowd int) error {
-		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9)",
-			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results)
+		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
+			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results, documents)
 		return err
 	})
 	if ended {

@@ -84,6 +84,8 @@ type row struct {
 	LegBodies       [][]byte
 	// InDoubt says that it may make no new call, and ByHand that its key looks drawn though no code drew it.
 	InDoubt, ByHand bool
+	// Attachments has documents' IDs: one list, or one for each leg.
+	Attachments [][]string
 	// found is set if a look-up has shown the row's call, which then need not be sent.
 	found *client.Saved
 }
@@ -91,14 +93,23 @@ type row struct {
 // mayCall reports whether the row may be sent as a call. One that is cancelled is, if its key has been used.
 func (r *row) mayCall() bool { return r.Verb == "withdraw" || r.Verb == "call" && r.found == nil }
 
+func (r *row) attachments(list int) []*client.Attachment {
+	if list >= len(r.Attachments) {
+		return nil
+	}
+	return connect.Attach(r.Attachments[list])
+}
+
 func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
 	timeout := time.Duration(r.TimeoutMS) * time.Millisecond
 	call := client.Call{From: pair.From, Key: r.Key, Timeout: timeout, Unless: fence}
 	for i, to := range r.LegDestinations {
 		call.Legs = append(call.Legs, client.Leg{To: to, Lane: uint8(r.LegLanes[i]), Payload: r.LegBodies[i]})
+		call.Legs[i].Attachments = r.attachments(i)
 	}
 	if call.Legs == nil {
 		call.To, call.Lane, call.Payload, call.Long = pair.To, uint8(pair.Lane), r.Body, r.Long
+		call.Attachments = r.attachments(0)
 	} else {
 		call.Terms = r.Body
 	}

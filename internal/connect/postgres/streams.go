@@ -81,7 +81,7 @@ type events struct {
 	heights, indexes                        []uint64
 	positions                               []uint32
 	pairs, keys, verdicts, reasons, details []string
-	dealIDs                                 []string
+	dealIDs, documents                      []string
 	payloads, results, dealTerms            [][]byte
 	lates                                   []bool
 	longs                                   []*bool
@@ -93,7 +93,7 @@ func (e *events) add(pair, key string, d *ferryv1.Decision) {
 	e.verdicts, e.reasons = append(e.verdicts, connect.Word(d.Verdict)), append(e.reasons, connect.Word(d.Reason))
 	e.details, e.lates = append(e.details, detail(d.Verdict, d.Result)), append(e.lates, d.WasPending)
 	e.dealIDs, e.dealTerms = append(e.dealIDs, d.DealId), append(e.dealTerms, d.DealTerms)
-	e.longs = append(e.longs, d.Long)
+	e.longs, e.documents = append(e.longs, d.Long), append(e.documents, attached(d.Attachments))
 	e.payloads, e.results = append(e.payloads, d.Payload), append(e.results, d.Result)
 }
 
@@ -141,7 +141,7 @@ func (t *term) takeOutcomes(ctx context.Context) error {
 			}
 			e.add(connect.Outgoing(o.Pair), o.Key, &ferryv1.Decision{
 				Height: res.Height, Position: o.Position, Index: o.Index, Verdict: o.Verdict, Reason: o.Reason,
-				Result: o.Result,
+				Result: o.Result, Attachments: o.ResultAttachments,
 			})
 		}
 		return t.take(ctx, &t.outcomes, &e, res.Cursor)
@@ -150,11 +150,11 @@ func (t *term) takeOutcomes(ctx context.Context) error {
 
 func (t *term) take(ctx context.Context, s *stream, e *events, next *ferryv1.Cursor) error {
 	const query = `SELECT ferry.take($1, $2, $3, ROW($4, $5, $6, $7, $8, NULL)::ferry.cursors,
-		$9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $21, $22)`
+		$9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $21, $22, $23)`
 	since := s.taken.Load()
 	_, err := t.own.Exec(ctx, query, t.id, since.Height, since.Position, t.Service, s.name, next.Height, next.Position,
 		next.Mark, e.heights, e.positions, e.pairs, e.indexes, e.keys, e.verdicts, e.reasons, e.details, e.payloads,
-		e.results, e.lates, e.dealIDs, e.longs, e.dealTerms)
+		e.results, e.lates, e.dealIDs, e.longs, e.dealTerms, e.documents)
 	if err == nil {
 		s.taken.Store(next)
 		slices.Sort(e.pairs)

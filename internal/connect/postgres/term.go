@@ -123,6 +123,7 @@ func (t *term) run(ctx context.Context) error {
 		server := &connect.Server{
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
 			Commit: t.takeVerdicts, MaxRun: maxRun, ReadsTerms: t.ReadsTerms, Early: true,
+			ReadsAttachments: t.ReadsAttachments,
 		}
 		tasks.Go(func() error { t.watchEarly(ctx); return nil })
 		start(func() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -42,11 +43,21 @@ func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) (
 	return nil, ctx.Err()
 }
 
+// attached is the JSON that rows have of documents, or empty for none.
+func attached(attachments []*client.Attachment) string {
+	if len(attachments) == 0 {
+		return ""
+	}
+	text, _ := json.Marshal(connect.AttachmentsOf(attachments)) // It has only strings and numbers.
+	return string(text)
+}
+
 func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferryv1.Run) ([]client.Vote, error) {
 	offers, n := run.Offers, len(run.Offers)
 	indexes, payloads, longs, deadlines := make([]uint64, n), make([][]byte, n), make([]bool, n), make([]time.Time, n)
-	deals := make([]string, n)
+	deals, documents := make([]string, n), make([]string, n)
 	for i, o := range offers {
+		documents[i] = attached(o.Attachments)
 		if deal := connect.DealOf(o.Deal); deal != nil {
 			text, _ := json.Marshal(deal) // It has only strings and bytes.
 			deals[i] = string(text)
@@ -56,8 +67,9 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 	var answers []string
 	var results [][]byte
 	var failure *string
-	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $9)",
-		t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals, run.Early).Scan(&answers, &results, &failure)
+	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $9, $10)",
+		t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals, run.Early, documents,
+	).Scan(&answers, &results, &failure)
 	if err == nil && failure != nil && len(answers) == 0 {
 		err = errors.New(*failure)
 	}
@@ -66,7 +78,8 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 	}
 	votes := make([]client.Vote, len(answers))
 	for i, answer := range answers {
-		votes[i] = connect.VoteOn(offers[i], answer, results[i])
+		word, ids, _ := strings.Cut(answer, " ")
+		votes[i] = connect.VoteOn(offers[i], word, results[i], strings.Fields(ids)...)
 	}
 	return votes, nil
 }

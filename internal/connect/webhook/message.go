@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -17,6 +18,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // A message is one request. Its ID depends only on its call and step, so it is the same from any copy at any time.
@@ -46,6 +48,9 @@ type data struct {
 	PayloadBase64 []byte        `json:"payload_base64,omitempty"`
 	Result        string        `json:"result,omitempty"`
 	ResultBase64  []byte        `json:"result_base64,omitempty"`
+
+	Attachments       []connect.Attachment `json:"attachments,omitempty"`
+	ResultAttachments []connect.Attachment `json:"result_attachments,omitempty"`
 }
 
 func render(content []byte) (text string, other []byte) {
@@ -93,7 +98,7 @@ func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happe
 
 func (cfg *Config) offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
 	d := data{Index: o.Index, Long: o.Long, Deadline: connect.Deadline(o)}
-	d.Deal = renderDeal(o.Deal)
+	d.Deal, d.Attachments = renderDeal(o.Deal), connect.AttachmentsOf(o.Attachments)
 	d.Payload, d.PayloadBase64 = render(o.Payload)
 	return cfg.message(&d, "offer", connect.Incoming(pair), pair, time.Now(), 0)
 }
@@ -105,12 +110,14 @@ func (cfg *Config) verdictMessage(v *ferryv1.Decision) message {
 	}
 	d.Payload, d.PayloadBase64 = render(v.Payload)
 	d.Result, d.ResultBase64 = render(v.Result)
+	d.Attachments = connect.AttachmentsOf(v.Attachments)
+	d.ResultAttachments = connect.AttachmentsOf(v.ResultAttachments)
 	return cfg.message(&d, "verdict", connect.Incoming(v.Pair), v.Pair, time.Now(), v.Height)
 }
 
 func (cfg *Config) outcomeMessage(o *ferryv1.Outcome, block *ferryv1.OutcomesResponse) message {
 	d := data{Index: o.Index, Key: o.Key, Verdict: connect.Word(o.Verdict), Reason: connect.Word(o.Reason)}
-	d.Deal = renderDeal(o.Deal)
+	d.Deal, d.ResultAttachments = renderDeal(o.Deal), connect.AttachmentsOf(o.ResultAttachments)
 	d.Result, d.ResultBase64 = render(o.Result)
 	return cfg.message(&d, "outcome", connect.Outgoing(o.Pair), o.Pair, time.UnixMilli(block.TimeUnixMs), block.Height)
 }
@@ -123,27 +130,38 @@ var exactly = jsonv2.JoinOptions(
 // result is final once its call is executed, so an answer that leaves it in doubt is no vote either.
 func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 	var said struct {
-		Vote         string `json:"vote"`
-		Result       string `json:"result"`
-		ResultBase64 []byte `json:"result_base64"`
+		Vote         string               `json:"vote"`
+		Result       string               `json:"result"`
+		ResultBase64 []byte               `json:"result_base64"`
+		Attachments  []connect.Attachment `json:"result_attachments"`
 	}
 	answer = bytes.TrimPrefix(answer, []byte("\uFEFF"))
 	err := jsonv2.Unmarshal(answer, &said, exactly)
 	result := append(said.ResultBase64, said.Result...)
+	var ids []string
+	for _, a := range said.Attachments {
+		ids = append(ids, a.ID)
+	}
 	switch {
 	case err != nil:
 	case said.Vote != "accept" && said.Vote != "refuse" && said.Vote != "defer":
 		err = errors.New(`it needs a "vote" of accept, refuse or defer`)
 	case said.Result != "" && len(said.ResultBase64) > 0:
 		err = errors.New(`it has both a "result" and a "result_base64"`)
+	case len(ids) > 0 && (said.Vote != "accept" || offer.Deal != nil):
+		err = errors.New(`"result_attachments" go only with an accept, of a call that is no deal's leg`)
+	case len(ids) > limit.Attachments || slices.ContainsFunc(ids, func(id string) bool { return !isID(id) }):
+		err = fmt.Errorf(`"result_attachments" has %d objects at most, each with a document's "id"`, limit.Attachments)
 	case len(result) == 0:
 		err = checkSpelling(answer)
 	}
 	if err != nil {
 		return client.Vote{}, fmt.Errorf("the answer to an offer is no vote: %w", err)
 	}
-	return connect.VoteOn(offer, said.Vote, result), nil
+	return connect.VoteOn(offer, said.Vote, result, ids...), nil
 }
+
+var isID = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
 
 // resultName matches the names of a result's fields in any style, such as resultBase64.
 var resultName = regexp.MustCompile(`(?i)^result[-_. ]?(b(ase)?[-_. ]?64)?$`)

@@ -13,6 +13,8 @@ const (
 	leastRoom = 4 << 10
 	// verdictBytes is more than a verdict's own fields add to those of its offer, apart from the result.
 	verdictBytes = 128
+	// attachmentBytes is more than one of the result's documents adds.
+	attachmentBytes = 128
 )
 
 // ensureRoom returns a vote only once the service has taken a request as large as the verdict, which has both payload
@@ -20,7 +22,7 @@ const (
 func (e *endpoint) ensureRoom(ctx context.Context, offer message, vote client.Vote) (client.Vote, error) {
 	var result data
 	result.Result, result.ResultBase64 = render(vote.Result)
-	growth := verdictBytes + len(encode(result)) - len(encode(data{}))
+	growth := verdictBytes + attachmentBytes*len(vote.Attachments) + len(encode(result)) - len(encode(data{}))
 	size := len(offer.body) + growth
 	if int64(size) <= max(leastRoom, e.room.Load()) {
 		return vote, nil

@@ -46,6 +46,8 @@ type event struct {
 		WasPending                                        bool   `json:"was_pending"`
 		PayloadBase64                                     []byte `json:"payload_base64"`
 		ResultBase64                                      []byte `json:"result_base64"`
+		Attachments                                       []connect.Attachment
+		ResultAttachments                                 []connect.Attachment `json:"result_attachments"`
 	}
 }
 

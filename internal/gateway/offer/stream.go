@@ -35,8 +35,8 @@ type stream struct {
 	shared   bool
 	// asksEarly says that the worker takes early runs.
 	asksEarly bool
-// readsAttachments says that it heeds documents.
-readsAttachments bool
+	// readsAttachments says that it heeds documents.
+	readsAttachments bool
 	// replaces names the shift of the copy's last stream, or is zero. replaced says that the ledger has been told.
 	replaces uint32
 	replaced bool
@@ -99,8 +99,8 @@ func (srv *Server) newStream(
 	s := &stream{
 		Server: srv, service: service.Name, encoding: req.Encoding, shared: req.Shared, height: req.MinHeight,
 		readsAttachments: req.ReadsAttachments,
-		asksEarly: req.Early,
-		wake:      wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
+		asksEarly:        req.Early,
+		wake:             wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
 		pairs: map[caller]*offered{}, idle: map[caller]*offered{},
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),

@@ -36,6 +36,8 @@ func (a *app) connectorCommand(
 	cmd.Flags().IntVar(&cfg.Connections, "connections", connections, "how many pairs to work on at once")
 	cmd.Flags().BoolVar(&cfg.ReadsTerms, "reads-terms", false,
 		"the service checks each leg against its deal's terms; a deal that has terms otherwise fails")
+	cmd.Flags().BoolVar(&cfg.ReadsAttachments, "reads-attachments", false,
+		"the service heeds the documents that come with calls; a call that has any otherwise stalls")
 	metrics := cmd.Flags().String("metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		if cfg.Connections < 1 || cfg.Connections > connect.Hands {

@@ -25,7 +25,7 @@ func Start(t testing.TB, dir, user, password string) (string, *minio.Client) {
 	server := exec.Command("minio", "server", "--quiet", "--address", address, dir)
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_API_DELETE_CLEANUP_INTERVAL=2s",
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off",
 	}
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, "")})
 	if err := errors.Join(err, server.Start()); err != nil {

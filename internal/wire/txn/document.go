@@ -68,9 +68,12 @@ func (op *Op) readDocument(r *codec.Reader) {
 	op.Service, op.Action, op.Index, op.Body = r.Text(), Action(r.Byte()), r.Uint(), r.Bytes()
 }
 
+// IsBallot reports whether the operation has Votes.
+func (op *Op) IsBallot() bool { return op.Kind == Ballot || op.Kind == EarlyBallot }
+
 // Attached gathers the lists of a Ballot's votes. Any other operation has its own.
 func (op *Op) Attached() document.Lists {
-	if op.Kind != Ballot {
+	if !op.IsBallot() {
 		return op.Attachments
 	}
 	var lists document.Lists
@@ -89,9 +92,9 @@ func (op *Op) Attached() document.Lists {
 func (op *Op) readAttached(r *codec.Reader) {
 	lists := document.ReadLists(r)
 	op.readAfter(Kind(r.Byte()), r)
-	if lists == nil || op.Kind == Ballot && len(lists) != len(op.Votes) {
+	if lists == nil || op.IsBallot() && len(lists) != len(op.Votes) {
 		r.Fail()
-	} else if op.Kind != Ballot {
+	} else if !op.IsBallot() {
 		op.Attachments = lists
 	}
 	for i := range op.Votes {

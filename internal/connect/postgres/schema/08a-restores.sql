@@ -117,7 +117,7 @@ BEGIN
 END $$;
 
 -- A leg that is reserved again is shown its deal's terms again.
-ALTER TABLE ferry.inbox ADD deal_terms bytea;
+ALTER TABLE ferry.inbox ADD deal_terms bytea, ADD attachments jsonb;
 
 -- The lock on a pair's row makes its ordinals commit in order.
 CREATE OR REPLACE FUNCTION ferry.enqueue(events ferry.inbox[]) RETURNS void LANGUAGE plpgsql AS $$
@@ -130,7 +130,7 @@ BEGIN
     SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
         - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
       index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
-      ferry.lacks_cause(e), long, deal_terms
+      ferry.lacks_cause(e), long, deal_terms, attachments
     FROM unnest(events) e RETURNING pair, index, lost)
   INSERT INTO ferry.restores (proof)
   SELECT format('the ledger is ahead on call %s of %s', index, pair) FROM entered WHERE lost LIMIT 1;
@@ -145,7 +145,7 @@ DROP FUNCTION ferry.take;
 CREATE FUNCTION ferry.take(
   copy text, since_height bigint, since_position bigint, next ferry.cursors, heights bigint[], positions bigint[],
   pairs text[], indexes bigint[], keys text[], verdicts text[], reasons text[], details text[], payloads bytea[],
-  results bytea[], lates boolean[], deal_ids text[], longs boolean[], deal_terms bytea[]
+  results bytea[], lates boolean[], deal_ids text[], longs boolean[], deal_terms bytea[], documents text[]
 ) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored ferry.cursors;
@@ -157,10 +157,12 @@ BEGIN
   ELSIF (next.height, next.position) > (stored.height, stored.position) THEN
     PERFORM ferry.enqueue(ARRAY(
       SELECT ROW(pair, n, index, nullif(key, ''), verdict, nullif(reason, ''), nullif(detail, ''), payload, result,
-        late, nullif(deal_id, ''), NULL, height, position, NULL, long, nullif(terms, ''))::ferry.inbox
+        late, nullif(deal_id, ''), NULL, height, position, NULL, long, nullif(terms, ''),
+        nullif(attached, '')::jsonb)::ferry.inbox
       FROM unnest(heights, positions, pairs, indexes, keys, verdicts, reasons, details, payloads, results, lates,
-        deal_ids, longs, deal_terms) WITH ORDINALITY
-        e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, long, terms, n)
+        deal_ids, longs, deal_terms, documents) WITH ORDINALITY
+        e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, long, terms,
+          attached, n)
       WHERE (e.height, e.position) >= (stored.height, stored.position)));
     UPDATE ferry.cursors SET height = next.height, position = next.position, mark = next.mark
     WHERE service = next.service AND stream = next.stream;

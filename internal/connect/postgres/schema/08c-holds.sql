@@ -2,6 +2,7 @@
 
 -- This is when the call was last offered, for as long as it has only been offered early.
 ALTER TABLE ferry.incoming ADD early_at timestamptz;
+ALTER TABLE ferry.incoming ADD attachments jsonb, ADD result_attachments text[];
 
 -- This votes on a run's first calls, for a short while. A call keeps the vote that it first got, whichever copy asks
 -- and whether or not that vote has counted. Only the call's verdict ends its reservation. No commit here waits for the
@@ -9,7 +10,8 @@ ALTER TABLE ferry.incoming ADD early_at timestamptz;
 DROP PROCEDURE ferry.vote_on;
 CREATE PROCEDURE ferry.vote_on(
   copy text, line text, lock_ms integer, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[],
-  deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text, early boolean DEFAULT false
+  deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text, early boolean DEFAULT false,
+  documents text[] DEFAULT NULL
 ) LANGUAGE plpgsql AS $$
 DECLARE
   began timestamptz := clock_timestamp();
@@ -27,13 +29,15 @@ BEGIN
   COMMIT;
   FOR i IN 1 .. allowed LOOP
     c := ferry.new_incoming(line, indexes[i], payloads[i], longs[i], deadlines[i], nullif(deals[i], '')::jsonb);
+    c.attachments := nullif(documents[i], '')::jsonb;
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true), ferry.lock_call(line),
       ferry.lock_call(c.id);
     EXIT WHEN ferry.hold(copy) IS NOT NULL;
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
-      r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal) IS DISTINCT FROM (c.bytes, c.long, c.deadline, c.deal)
-    INTO v.answer, v.result, decided, passed, unsure, other
+      r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal, r.attachments)
+        IS DISTINCT FROM (c.bytes, c.long, c.deadline, c.deal, c.attachments), r.result_attachments
+    INTO v.answer, v.result, decided, passed, unsure, other, c.result_attachments
     FROM (SELECT) one LEFT JOIN ferry.incoming r ON r.id = c.id;
     c.early_at := CASE WHEN early THEN clock_timestamp() END;
     -- The source has attested two calls with this index. The verdict on the one that arrives releases the row.
@@ -51,10 +55,13 @@ BEGIN
     ELSE
       BEGIN
         v := ferry.run_app('reserve', c, NULL);
+        SELECT * INTO v.answer, c.result_attachments FROM ferry.detach(v.answer);
         IF v.answer = 'refuse' THEN
           RAISE SQLSTATE 'FR002'; -- This undoes whatever the function wrote.
         ELSIF NOT coalesce(v.answer = 'accept' OR v.answer = 'defer' AND c.long, false) THEN
           RAISE EXCEPTION 'it must return ferry.accept, ferry.refuse or, for a long call, ferry.defer';
+        ELSIF c.result_attachments IS NOT NULL AND c.deal IS NOT NULL THEN
+          RAISE EXCEPTION 'a leg has no result, and so no documents with it';
         END IF;
       EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
         GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
@@ -72,7 +79,7 @@ BEGIN
       c.result := v.result;
       INSERT INTO ferry.incoming SELECT c.*;
     END IF;
-    answers[i] := v.answer;
+    answers[i] := array_to_string(v.answer || CASE v.answer WHEN 'accept' THEN c.result_attachments END, ' ');
     results[i] := v.result;
     COMMIT;
     EXIT WHEN clock_timestamp() - began > interval '50 milliseconds';
@@ -96,7 +103,8 @@ DROP FUNCTION ferry.read;
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
 RETURNS TABLE (
   ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint,
-  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[], in_doubt boolean, by_hand boolean
+  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[], in_doubt boolean, by_hand boolean,
+  attachments jsonb
 ) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   service_name text := split_part(line, ' ', 1);
@@ -113,7 +121,8 @@ BEGIN
     CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.keeps_back(copy, true))
       ELSE (SELECT ferry.keeps_back(copy, false)) END IS NOT NULL,
     CASE WHEN ferry.is_drawn(c.key) THEN EXISTS (
-      SELECT FROM ferry.doubts d WHERE d.source = service_name AND d.lost = c.key) ELSE false END
+      SELECT FROM ferry.doubts d WHERE d.source = service_name AND d.lost = c.key) ELSE false END,
+    ferry.attached(coalesce(c.attachments::text[], o.attachments), c.legs)
   FROM (
     SELECT b.*, sum(b.size) OVER (ORDER BY b.ordinal ROWS UNBOUNDED PRECEDING) AS total FROM ferry.outbox b
     WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most

@@ -7,7 +7,7 @@ ALTER TABLE ferry.explained DROP checked;
 DROP PROCEDURE ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, lock_ms integer, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[],
-  details text[], results bytea[]
+  details text[], results bytea[], documents text[]
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -34,7 +34,8 @@ BEGIN
     PERFORM ferry.run_app(CASE WHEN c.index > 0 THEN 'saved' ELSE 'not saved' END, NULL, c);
     IF verdicts[i] <> '' THEN
       PERFORM ferry.enqueue(ARRAY[ROW(line, i, nullif(c.index, 0), c.key, verdicts[i], nullif(c.reason, ''),
-        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL, NULL, NULL)::ferry.inbox]);
+        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL, NULL, NULL,
+        nullif(documents[i], '')::jsonb)::ferry.inbox]);
     END IF;
     COMMIT;
   END LOOP;

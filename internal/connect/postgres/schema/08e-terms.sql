@@ -2,15 +2,18 @@
 
 CREATE OR REPLACE FUNCTION ferry.check_legs(c ferry.calls) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF c.destination IS NOT NULL OR c.lane <> 0 THEN
-    RETURN 'a deal has its destinations and lanes in its legs';
+  IF c.destination IS NOT NULL OR c.lane <> 0 OR c.attachments IS NOT NULL THEN
+    RETURN 'a deal has its destinations and lanes in its legs, and its attachments too';
   ELSIF coalesce(octet_length(c.payload::text), octet_length(c.bytes)) NOT BETWEEN 1 AND 1024 THEN
     RETURN 'the content of a deal is its terms, which must have 1 to 1,024 bytes';
   ELSIF jsonb_typeof(c.legs) <> 'array' OR NOT c.legs @? '$ ? (@.type() == "object")' THEN
     RETURN 'its legs must be an array of objects';
   ELSIF EXISTS (SELECT FROM jsonb_array_elements(c.legs) leg
-    WHERE leg - '{destination,lane,payload,bytes}'::text[] <> '{}' OR leg ?& '{payload,bytes}') THEN
-    RETURN 'a leg has only a destination, a lane, and a payload or bytes';
+    WHERE leg - '{destination,lane,payload,bytes,attachments}'::text[] <> '{}' OR leg ?& '{payload,bytes}') THEN
+    RETURN 'a leg has only a destination, a lane, and a payload or bytes, with any attachments';
+  ELSIF EXISTS (SELECT FROM jsonb_array_elements(c.legs) leg
+    WHERE (leg -> 'attachments')::text !~ '^\[("[0-9a-f]{64}"(, "[0-9a-f]{64}"){0,15})?\]$') THEN
+    RETURN 'a leg''s attachments are an array of 16 IDs at most';
   END IF;
   RETURN (SELECT CASE
     WHEN count(*) NOT BETWEEN 2 AND 8 THEN 'it must have 2 to 8 legs'
@@ -57,7 +60,7 @@ CREATE OR REPLACE FUNCTION ferry.new_incoming(
     split_part(pair, ' ', 5)::integer, index, ferry.json(bytes), coalesce(bytes, ''), long, deadline,
     CASE WHEN deal ? 'terms_base64'
       THEN deal || jsonb_build_object('terms', ferry.json(decode(deal ->> 'terms_base64', 'base64'))) ELSE deal END,
-    NULL, NULL, NULL, false, NULL, NULL)::ferry.incoming
+    NULL, NULL, NULL, false, NULL, NULL, NULL, NULL)::ferry.incoming
 $$;
 
 CREATE OR REPLACE FUNCTION ferry.reserve_again(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -78,8 +81,10 @@ BEGIN
       CASE WHEN e.deal_id IS NOT NULL THEN jsonb_strip_nulls(jsonb_build_object(
         'id', e.deal_id, 'terms_base64', replace(encode(e.deal_terms, 'base64'), E'\n', ''))) END);
     c.result := nullif(e.result, '');
+    c.attachments := e.attachments;
     BEGIN
       v := ferry.run_app('reserve', c, NULL);
+      SELECT * INTO v.answer, c.result_attachments FROM ferry.detach(v.answer);
       IF coalesce(v.answer, '') NOT IN ('accept', 'defer') THEN
         RAISE EXCEPTION '%', encode(v.result, 'escape'); -- This undoes whatever the function wrote.
       END IF;

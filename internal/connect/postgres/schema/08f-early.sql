@@ -45,7 +45,8 @@ BEGIN
       RETURN CASE WHEN ferry.reserve_again(e) THEN 'reserved' ELSE 'done' END;
     END IF;
   -- A restore has brought back the row of a call that never arrived.
-  ELSIF c.early_at IS NOT NULL AND e.verdict <> 'rolled_back' AND NOT e.late AND c.bytes <> coalesce(e.payload, '') THEN
+  ELSIF c.early_at IS NOT NULL AND e.verdict <> 'rolled_back' AND NOT e.late
+    AND (c.bytes <> coalesce(e.payload, '') OR e.attachments IS NOT NULL) THEN
     PERFORM ferry.release_void(c);
     RETURN 'reserved';
   ELSIF e.verdict = 'pending' THEN
