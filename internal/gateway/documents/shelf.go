@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewater.example/ferry/internal/storage/blob"
+	"tidewater.example/ferry/internal/transport/carriage"
 	"tidewater.example/ferry/internal/wire/document"
 )
 
@@ -75,13 +76,16 @@ func giveBack(buffer []byte) {
 func (s shelf) put(ctx context.Context, name string, content []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
+	carriage.Passed.Add(uint64(len(content)))
 	return s.store.Put(ctx, name, content)
 }
 
 func (s shelf) get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
-	return s.store.Get(ctx, name, buffer)
+	content, err := s.store.Get(ctx, name, buffer)
+	carriage.Passed.Add(uint64(len(content)))
+	return content, err
 }
 
 func (s shelf) has(ctx context.Context, name string) (bool, error) {

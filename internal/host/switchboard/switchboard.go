@@ -120,6 +120,7 @@ func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchReq
 			if failure := supplied.GetFailure(); failure != "" {
 				return connect.Errorf(connect.CodeUnavailable, "%.300s", failure)
 			}
+			carriage.Passed.Add(uint64(len(supplied.GetPiece())))
 			if err := send(supplied.GetPiece()); err != nil {
 				return err
 			}

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/carriage"
 )
 
 const (
@@ -33,6 +35,9 @@ const (
 	// The rate of garbage is remembered for about fadeTime. If the room followed it down at once, the runtime would
 	// give back pages that the next block needs, and faulting them in costs more than collecting.
 	fadeTime = 10 * time.Second
+	// Passing a document on makes up to bulkCopies times its size in garbage. While that may be all the garbage, the
+	// room is bulkBytes at most, or bulkScans times what a collection scans.
+	bulkCopies, bulkBytes, bulkScans = 8, 16 << 20, 4
 )
 
 // Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the environment turns
@@ -50,22 +55,25 @@ func start(lean bool) {
 	}
 }
 
-// heap is in bytes. Its allocated counts from the process's start.
-type heap struct{ live, scanned, allocated float64 }
+// heap is in bytes. Its allocated, and the documents that have passed, count from the process's start.
+type heap struct{ live, scanned, allocated, passed float64 }
 
 func readHeap() heap {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(s)
-	return heap{float64(max(s[0].Value.Uint64(), 1)), float64(s[1].Value.Uint64()), float64(s[2].Value.Uint64())}
+	return heap{
+		float64(max(s[0].Value.Uint64(), 1)), float64(s[1].Value.Uint64()), float64(s[2].Value.Uint64()),
+		float64(carriage.Passed.Load()),
+	}
 }
 
 // A governor is as the last collection left it.
 type governor struct {
-	lean      bool
-	at        time.Time
-	allocated float64
+	lean              bool
+	at                time.Time
+	allocated, passed float64
 	// rate is in bytes a second.
 	rate float64
 	// lull collects if the work has stopped, since the runtime would keep a burst's memory for minutes.
@@ -80,10 +88,15 @@ func (g *governor) observe(now time.Time, h heap) float64 {
 	if rate > g.rate {
 		memory = time.Second
 	}
+	isBulk := (h.passed-g.passed)*bulkCopies > h.allocated-g.allocated
+	g.passed = h.passed
 	g.at, g.allocated, g.rate = now, h.allocated, rate+(g.rate-rate)*math.Exp(-elapsed/memory.Seconds())
 	room := max(leastBytes, math.Sqrt(g.rate*h.scanned*worthSeconds))
 	if room > mostBytes {
 		room = max(mostBytes, h.live*largePercent/100, 2*h.scanned)
+	}
+	if isBulk {
+		room = min(room, max(bulkBytes, bulkScans*h.scanned))
 	}
 	lean := max(h.live*leanPercent/100, g.rate*leanSeconds)
 	if g.lean {

@@ -65,3 +65,14 @@ func TestALeanProcessHasRoomOnlyWhileGarbageComesFast(t *testing.T) {
 		}
 	}
 }
+
+func TestDocumentsThatPassEarnLittleRoom(t *testing.T) {
+	const mib = 1 << 20
+	for passed, want := range map[float64]float64{0: mostBytes, mib: mostBytes, 100 * mib: bulkBytes} {
+		g := governor{lean: true, at: time.Now()}
+		h := heap{live: 30 * mib, scanned: 2 * mib, allocated: 400 * mib, passed: passed}
+		if room := g.observe(g.at.Add(time.Second), h); room != want {
+			t.Errorf("after %.0f bytes of documents, the room is %.0f", passed, room)
+		}
+	}
+}

@@ -127,6 +127,7 @@ func (all *Links) Fetch(ctx context.Context, node ledger.Node, fetch *carriagev1
 			} else if err != nil {
 				return err
 			}
+			Passed.Add(uint64(len(response.GetPiece())))
 			if err := take(response.GetPiece()); err != nil {
 				return err
 			}
