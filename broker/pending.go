@@ -196,7 +196,7 @@ func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.Cal
 	}
 	if status.Pending = c.reason == contract.Pending; !status.Pending {
 		status.Stage, status.Result = ferryv1.Stage_STAGE_DECIDED, c.result
-		setVerdict(status, c.reason)
+		SetVerdict(status, c.reason)
 	}
 	return status
 }

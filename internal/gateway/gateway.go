@@ -101,6 +101,7 @@ type gateway struct {
 	feed                     *feed.Feed
 	replay                   *feed.Replay
 	waiters                  *await.Waiters
+	verdicts                 await.Verdicts
 	lookups                  *lookups
 	offers                   *offer.Server
 	documents                *documents.Keeper
@@ -121,6 +122,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		g.explain = cfg.Explain
 	}
 	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
+	g.verdicts.Follow = g.followReceipts
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
 	g.documents = documents.New(forDocuments{g, new(submit.Usage)}, documents.Config{
 		Ledger: g.name, Store: cfg.Documents, Nodes: cfg.Nodes, Key: cfg.Key, Logger: log, Metrics: cfg.Metrics,

@@ -65,6 +65,8 @@ const (
 	EarlyBallot
 	// Retract ends a pair's round: Service, Peer, Lane, Round.
 	Retract
+	// Clear says that a worker has outlived a call that it had in hand: Service, Peer, Lane, Index.
+	Clear
 )
 
 // sendInSeries is the first byte of a Send that has a series, which comes next.
@@ -138,7 +140,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -220,7 +222,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -275,7 +277,7 @@ func (op *Op) readAfter(first Kind, r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

@@ -3393,7 +3393,9 @@ func (x *Inbox) GetBarred() bool {
 type IncomingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the ledger's name.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Show the receipts for the service's own open calls, and not the calls to it.
+	Receipts      bool `protobuf:"varint,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3433,6 +3435,13 @@ func (x *IncomingRequest) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *IncomingRequest) GetReceipts() bool {
+	if x != nil {
+		return x.Receipts
+	}
+	return false
 }
 
 // IncomingResponse is one node's word of calls that are in no block yet.
@@ -3481,9 +3490,11 @@ func (x *IncomingResponse) GetCalls() []*IncomingCall {
 }
 
 type IncomingCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pair          *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	Call          *v1.WaitingCall        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Call  *v1.WaitingCall        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// In place of both: a call's key, pair, index, verdict, reason and result.
+	Receipt       *v1.CallStatus `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3528,6 +3539,13 @@ func (x *IncomingCall) GetPair() *v1.Pair {
 func (x *IncomingCall) GetCall() *v1.WaitingCall {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *IncomingCall) GetReceipt() *v1.CallStatus {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -4584,14 +4602,16 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06barred\x18\x04 \x01(\bR\x06barred\"+\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"G\n" +
 	"\x0fIncomingRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"G\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\breceipts\x18\x02 \x01(\bR\breceipts\"G\n" +
 	"\x10IncomingResponse\x123\n" +
-	"\x05calls\x18\x01 \x03(\v2\x1d.ferry.ledger.v1.IncomingCallR\x05calls\"]\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1d.ferry.ledger.v1.IncomingCallR\x05calls\"\x8d\x01\n" +
 	"\fIncomingCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12)\n" +
-	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\",\n" +
+	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\x12.\n" +
+	"\areceipt\x18\x03 \x01(\v2\x14.ferry.v1.CallStatusR\areceipt\",\n" +
 	"\x0fRegistryRequest\x12\x19\n" +
 	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\x83\x01\n" +
 	"\x10RegistryResponse\x12\x16\n" +
@@ -4839,57 +4859,58 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	49, // 35: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
 	62, // 36: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
 	67, // 37: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
-	68, // 38: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
-	60, // 39: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
-	60, // 40: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
-	68, // 41: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
-	5,  // 42: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 43: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 44: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 45: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 46: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 47: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 48: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 49: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 50: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 51: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 52: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 53: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 54: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 55: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 56: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 57: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
-	50, // 58: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	52, // 59: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	56, // 60: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	54, // 61: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	58, // 62: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
-	6,  // 63: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 64: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 65: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 66: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 67: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 68: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 69: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 70: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 71: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 72: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 73: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 74: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 75: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 76: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 77: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 78: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
-	51, // 79: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	53, // 80: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	57, // 81: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	55, // 82: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	59, // 83: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
-	63, // [63:84] is the sub-list for method output_type
-	42, // [42:63] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	63, // 38: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
+	68, // 39: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
+	60, // 40: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
+	60, // 41: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
+	68, // 42: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
+	5,  // 43: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 44: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 45: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 46: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 47: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 48: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 49: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 50: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 51: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 52: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 53: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 54: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 55: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 56: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 57: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 58: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	50, // 59: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	52, // 60: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	56, // 61: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	54, // 62: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	58, // 63: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
+	6,  // 64: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 65: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 66: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 67: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 68: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 69: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 70: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 71: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 72: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 73: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 74: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 75: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 76: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 77: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 78: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 79: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	51, // 80: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	53, // 81: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	57, // 82: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	55, // 83: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	59, // 84: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
+	64, // [64:85] is the sub-list for method output_type
+	43, // [43:64] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
