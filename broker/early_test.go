@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -48,6 +49,10 @@ func TestAnEarlyBallotCountsOnlyIfAllItsCallsArriveAsTheyWereOfferedW7(t *testin
 		"earlier payload": func(c []route.Message) []route.Message { c[0].Body = []byte("oats"); return c },
 		"deadline":        func(c []route.Message) []route.Message { c[1].DeadlineMs++; return c },
 		"long":            func(c []route.Message) []route.Message { c[1].Long = true; return c },
+		"a document": func(c []route.Message) []route.Message {
+			c[1].Parcel = (&document.Parcel{Refs: document.Refs{brokertest.Document("bill")}}).Encode()
+			return c
+		},
 		"earlier cancelled": func(c []route.Message) []route.Message {
 			return append(c, route.Message{Kind: route.Cancel, Pair: c[0].Pair, Index: 1})
 		},

@@ -11,6 +11,7 @@ import (
 // AwaitVerdict returns what a saved call's destination has decided, which is usually known a block before the outcome.
 // It is not the outcome: the source's Callback or Rollback may not have run, and no proof can be had yet. The outcome
 // is the same unless the destination is faulty, or loses that block. A deal's verdict comes only with its outcome.
+// So does one whose result has documents, which only the outcome lists.
 func (c *Client) AwaitVerdict(ctx context.Context, from string, call Saved) (*ferryv1.EarlyVerdict, error) {
 	res, err := c.await(ctx, &ferryv1.LookupRequest{Service: from, Key: call.Key, EarlyVerdict: true}, call.Height)
 	switch status := res.GetCall(); {

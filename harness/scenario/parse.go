@@ -235,9 +235,6 @@ func (c *checker) flows() {
 			c.fail(path+"routes", "there are only %d from %s to %s", most, class.From, class.To)
 		}
 		c.traffic(path, class.Traffic)
-		if c.file.Has(path + "document_bytes") {
-			c.fail(path+"document_bytes", "this release cannot attach a document to a call")
-		}
 		c.services(path, &class.Services)
 		shares, pairs = append(shares, &class.Share), pairs+class.Pairs
 	}

@@ -64,8 +64,8 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{replace("block_ms = 500", "archive_ms = [2]"), "s.toml:7: ledgers[1].archive_ms: must be [a, b]"},
 		{small + "app = { wasm = true }", "s.toml:16: app.wasm: this release cannot run"},
 		{
-			replace("routes = 3,", "routes = 3, document_bytes = [ { share = 1, range = [1, 2] } ],"),
-			"s.toml:13: routes[1].document_bytes: this release cannot attach",
+			replace("routes = 3,", "routes = 3, document_bytes = [ { share = 1, range = [1, 2e9] } ],"),
+			"s.toml:13: routes[1].document_bytes[0].range: must be",
 		},
 		{replace(`"comet"`, `"evm"`), `s.toml:7: ledgers[1].engine: "evm" is not`},
 		{replace(`group = "bank"`, `group = "port"`), `s.toml:7: ledgers[1].group: "port" is used twice`},

@@ -101,8 +101,6 @@ type Class struct {
 	Pairs    int     `toml:"pairs"`
 	Share    float64 `toml:"share"`
 	Services int     `toml:"services"`
-	// DocumentBytes is read only to be refused, since a call cannot carry a document yet.
-	DocumentBytes []Size `toml:"document_bytes"`
 	Traffic
 }
 
