@@ -17,7 +17,8 @@ func (f *fixture) upgrade(l *brokertest.Ledger) {
 	l.Step()
 }
 
-const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
+const allFeatures = route.ReadsDocuments |
+route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
 	route.ReadsFullLegs | route.ReadsDealTerms
 
 // know checks what a and b have heard of each other, and that neither is frozen.

@@ -17,6 +17,7 @@ var storiesSince = map[uint32]map[string]story{
 	7: {
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
+"documents": {play: documents},
 	},
 }
 
