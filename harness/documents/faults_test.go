@@ -1,6 +1,8 @@
 package documents_test
 
 import (
+	"net/http/httptest"
+	"net/http"
 	"bytes"
 	"io"
 	"io/fs"
@@ -204,4 +206,30 @@ func TestWhatNoCallHasNamedIsSweptAfterADay(t *testing.T) {
 	// This gateway still remembers the upload.
 	_, err := w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo", Attachments: swept})
 	w.expectRefusal(err, ferryv1.Cause_CAUSE_ERASED)
+}
+
+// fullBucket has no object, and takes none.
+func fullBucket(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	switch query := r.URL.Query(); {
+	case r.Method == http.MethodPut:
+		http.Error(w, "<Error><Code>XMinioStorageFull</Code></Error>", http.StatusInsufficientStorage)
+	case query.Has("location"):
+		_, _ = io.WriteString(w, "<LocationConstraint/>")
+	case query.Has("prefix"):
+		_, _ = io.WriteString(w, "<ListBucketResult/>")
+	default:
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	}
+}
+
+func TestA3AFullStoreRefusesUploadsAndHoldsUpOnlyCallsWithDocuments(t *testing.T) {
+	t.Parallel()
+	full := httptest.NewServer(http.HandlerFunc(fullBucket))
+	t.Cleanup(full.Close)
+	w := start(t, func(port, _ *netfile.LedgerPlan) { port.Documents = full.URL + "/documents" })
+	curl{world: w}.expect(http.StatusInsufficientStorage, "PUT", "/documents?service=echo", random(100))
+	w.Expect("call customs/echo port/echo --key k --detach --attach "+w.file("bill", random(100)), 0, "saved")
+	w.Eventually("trace k", "for its document", "no space")
+	w.Expect("call customs/echo port/echo --lane 1", 0, "executed")
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
+	"tidewater.example/ferry/internal/wire/document"
 )
 
 func TestOnlyATrueResendSharesItsCallsAnswerP6(t *testing.T) {
@@ -19,7 +20,9 @@ func TestOnlyATrueResendSharesItsCallsAnswerP6(t *testing.T) {
 		"the same call":   {func(*txn.Op, *Mailbox) {}, true},
 		"another key":     {func(op *txn.Op, _ *Mailbox) { op.Key += "x" }, false},
 		"another payload": {func(op *txn.Op, _ *Mailbox) { op.Body = []byte("x") }, false},
-		"another lane":    {func(op *txn.Op, _ *Mailbox) { op.Lane++ }, false},
+		"other terms": {func(op *txn.Op, _ *Mailbox) { op.Terms = []byte("x") }, false},
+"a document": {func(op *txn.Op, _ *Mailbox) { op.Attachments = document.Lists{{{Size: 1}}} }, false},
+"another lane":    {func(op *txn.Op, _ *Mailbox) { op.Lane++ }, false},
 		"another callee":  {func(op *txn.Op, _ *Mailbox) { op.Peer.Service += "x" }, false},
 		"another caller":  {func(op *txn.Op, _ *Mailbox) { op.Service += "x" }, false},
 		"another token":   {func(_ *txn.Op, box *Mailbox) { box.token = new(Usage) }, false},

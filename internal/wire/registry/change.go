@@ -66,6 +66,9 @@ type Change struct {
 	// SetDocumentQuota and SetDocumentPeriod each change one entry of their maps.
 	SetDocumentQuota  *DocumentQuota  `json:"set_document_quota,omitempty"`
 	SetDocumentPeriod *DocumentPeriod `json:"set_document_period,omitempty"`
+	// Module and ModulePart deploy a contract as WebAssembly (M1).
+	Module     *ModuleChange `json:"module,omitempty"`
+	ModulePart *ModulePart   `json:"module_part,omitempty"`
 	// Settle closes the routes with a peer that is gone for good (R29).
 	Settle *Settlement `json:"settle,omitempty"`
 	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
@@ -118,6 +121,9 @@ type OrderID struct {
 func (c Change) Rules() uint32 {
 	if c.SetDocumentQuota != nil || c.SetDocumentPeriod != nil {
 		return document.Rules
+	}
+	if c.Module != nil || c.ModulePart != nil {
+		return ModuleRules
 	}
 	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
 		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
