@@ -86,6 +86,11 @@ func (s *state) Complete(completion contract.Completion) error {
 	return nil
 }
 
+func (s *state) Attach(attachments ...contract.Attachment) error {
+	s.note("attach ", attachments)
+	return nil
+}
+
 func (s *state) After(delay time.Duration, payload []byte) error {
 	s.note("after ", delay, string(payload))
 	return nil

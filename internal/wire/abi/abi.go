@@ -29,13 +29,14 @@ const (
 	Invoke
 	Timer
 	Query
-	// ReadsTerms is only a member of a Set, and is never run.
+	// These two are only members of a Set, and are never run.
 	ReadsTerms
+	ReadsAttachments
 )
 
 var handlerNames = [...]string{
 	"Send", "Execute", "Callback", "Rollback", "Abandon", "Propose", "Prepare", "Commit", "Abort", "Invoke", "Timer",
-	"Query", "ReadsTerms",
+	"Query", "ReadsTerms", "ReadsAttachments",
 }
 
 // A Set has the bit of each handler that a module has.
@@ -84,11 +85,17 @@ const (
 	NotPending
 	Busy
 	NotLong
-	Panicked
+	NoDocument
+	Erased
+	// Panicked leaves room for more of those.
+	Panicked Status = 1 << 15
 )
 
 // sentinels are in the order of their bits.
-var sentinels = [...]error{contract.ErrNotReady, contract.ErrNotPending, contract.ErrBusy, contract.ErrNotLong}
+var sentinels = [...]error{
+	contract.ErrNotReady, contract.ErrNotPending, contract.ErrBusy, contract.ErrNotLong, contract.ErrNoDocument,
+	contract.ErrErased,
+}
 
 func statusOf(err error) Status {
 	status := Failed

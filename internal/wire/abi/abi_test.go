@@ -69,6 +69,11 @@ func (l *ledger) Complete(c contract.Completion) error {
 	return l.err
 }
 
+func (l *ledger) Attach(attachments ...contract.Attachment) error {
+	l.asked = attachments
+	return l.err
+}
+
 func (l *ledger) After(delay time.Duration, payload []byte) error {
 	l.asked = fmt.Sprintf("%v %d", delay, payload)
 	return l.err
@@ -94,9 +99,9 @@ func TestEveryHandlerGetsEveryFieldOfItsInput(t *testing.T) {
 		switch field.Name {
 		case "Version", "Previous", "Decode": // A ledger's state names the module, and Decode is part of Execute.
 			continue
-		case "ReadsTerms":
-			if c.ReadsTerms = true; !across(t, c).ReadsTerms {
-				t.Error("ReadsTerms is lost")
+		case "ReadsTerms", "ReadsAttachments":
+			if own.SetBool(true); !reflect.DeepEqual(across(t, c), c) {
+				t.Errorf("%s is lost", field.Name)
 			}
 			continue
 		}
@@ -157,13 +162,19 @@ func TestEveryFieldOfARequestReachesTheLedger(t *testing.T) {
 	if err := askOf(l).Complete(completion); err != nil || !reflect.DeepEqual(l.asked, completion) {
 		t.Errorf("Complete asked %+v, and got %v", l.asked, err)
 	}
+	if err := askOf(l).Attach(request.Attachments...); err != nil || !reflect.DeepEqual(l.asked, request.Attachments) {
+		t.Errorf("Attach asked %+v, and got %v", l.asked, err)
+	}
 	if err := askOf(l).After(-time.Nanosecond, []byte{1}); err != nil || l.asked != "-1ns [1]" {
 		t.Errorf("After asked %+v, and got %v", l.asked, err)
 	}
 }
 
 func TestErrorsKeepTheirMeaningsBothWays(t *testing.T) {
-	sentinels := []error{contract.ErrNotReady, contract.ErrNotPending, contract.ErrBusy, contract.ErrNotLong}
+	sentinels := []error{
+		contract.ErrNotReady, contract.ErrNotPending, contract.ErrBusy, contract.ErrNotLong, contract.ErrNoDocument,
+		contract.ErrErased,
+	}
 	for i, want := range append(sentinels, errors.New(""), errors.New("not ready"),
 		fmt.Errorf("%w: full", contract.ErrNotReady), errors.Join(sentinels...)) {
 		returned := across(t, contract.Contract{Send: func(contract.Context, contract.Call) error { return want }})

@@ -45,7 +45,7 @@ func outcomeField(c *contract.Contract, h Handler) *outcomeHandler {
 func SetOf(c *contract.Contract) (set Set) {
 	others := map[Handler]bool{
 		Execute: c.Execute != nil, Invoke: c.Invoke != nil, Timer: c.Timer != nil, Query: c.Query != nil,
-		ReadsTerms: c.ReadsTerms,
+		ReadsTerms: c.ReadsTerms, ReadsAttachments: c.ReadsAttachments,
 	}
 	for h := range Handler(len(handlerNames)) {
 		call, outcome := callField(c, h), outcomeField(c, h)
@@ -80,7 +80,9 @@ func bind(c *contract.Contract, h Handler, module func(Run) Result) {
 		*call = func(ctx contract.Context, call contract.Call) error { return do(ctx, Record{Call: call}) }
 	case outcome != nil:
 		*outcome = func(ctx contract.Context, o contract.Outcome) error {
-			call := contract.Call{Pair: o.Pair, Index: o.Index, Key: o.Key, Payload: o.Result, Deal: o.Deal}
+			call := contract.Call{
+				Pair: o.Pair, Index: o.Index, Key: o.Key, Payload: o.Result, Deal: o.Deal, Attachments: o.Attachments,
+			}
 			return do(ctx, Record{Call: call, Reason: o.Reason, Agreed: o.Agreed})
 		}
 	case h == Execute:
@@ -101,6 +103,8 @@ func bind(c *contract.Contract, h Handler, module func(Run) Result) {
 		}
 	case h == ReadsTerms:
 		c.ReadsTerms = true
+	case h == ReadsAttachments:
+		c.ReadsAttachments = true
 	}
 }
 
@@ -130,7 +134,7 @@ func Serve(c *contract.Contract, h Handler, ctx contract.Context, in *Record) (o
 	case outcome != nil:
 		err = (*outcome)(ctx, contract.Outcome{
 			Pair: in.Pair, Index: in.Index, Key: in.Key, Reason: in.Reason, Result: in.Payload, Deal: in.Deal,
-			Agreed: in.Agreed,
+			Agreed: in.Agreed, Attachments: in.Attachments,
 		})
 	case h == Execute:
 		output, err = decodeAndExecute(c, ctx, in.Call)

@@ -52,6 +52,7 @@ const (
 	fieldRefuse
 	fieldStatus
 	fieldText
+	fieldAttachment
 )
 
 const wireNumber, wireBytes = 0, 2
@@ -90,6 +91,11 @@ func (e encoder) text(field int, value string) encoder {
 
 func (e encoder) bytes(field int, value []byte) encoder { return e.text(field, codec.Text(value)) }
 
+// part is a record within a record.
+func (e encoder) part(field int, call contract.Call) encoder {
+	return codec.AppendBytes(e.tag(field), (&Record{Call: call}).Append(nil))
+}
+
 // Append encodes the record.
 func (r *Record) Append(out []byte) []byte {
 	e := encoder(out).bytes(fieldPayload, r.Payload).
@@ -101,10 +107,14 @@ func (r *Record) Append(out []byte) []byte {
 	if deal := r.Deal; deal != nil {
 		e = e.text(fieldDealID, deal.ID)
 		for _, leg := range deal.Legs {
-			part := Record{Call: contract.Call{Pair: contract.Pair{To: leg.To, Lane: leg.Lane}, Payload: leg.Payload}}
-			e = codec.AppendBytes(e.tag(fieldLeg), part.Append(nil))
+			e = e.part(fieldLeg, contract.Call{
+				Pair: contract.Pair{To: leg.To, Lane: leg.Lane}, Payload: leg.Payload, Attachments: leg.Attachments,
+			})
 		}
 		e = e.bytes(fieldTerms, deal.Terms)
+	}
+	for _, attachment := range r.Attachments {
+		e = e.part(fieldAttachment, contract.Call{Key: attachment.ID, Index: uint64(attachment.Size)})
 	}
 	return e.text(fieldToken, r.Token).number(fieldSpan, uint64(r.Span)).flag(fieldRefuse, r.Refuse).
 		number(fieldStatus, uint64(r.Status)).text(fieldText, r.Text)
@@ -112,16 +122,19 @@ func (r *Record) Append(out []byte) []byte {
 
 // Decode reports whether the bytes are well formed, and have only fields that this program knows. It reads those that
 // it can in any case. The record shares the bytes' memory.
-func (r *Record) Decode(encoded []byte) (whole bool) { return r.decode(encoded, false) }
+func (r *Record) Decode(encoded []byte) (whole bool) { return r.decode(encoded, 0) }
 
-func (r *Record) decode(encoded []byte, inLeg bool) bool {
+// mostDepth is that of a leg's attachment.
+const mostDepth = 2
+
+func (r *Record) decode(encoded []byte, depth int) bool {
 	in, whole := codec.NewReader(encoded), true
 	for in.Len() > 0 {
 		switch tag := in.Uint(); {
 		case tag&7 == wireNumber:
 			whole = r.setNumber(tag>>3, in.Uint()) && whole
-		case tag&7 == wireBytes && (!inLeg || tag>>3 != fieldLeg):
-			whole = r.setBytes(tag>>3, in.Bytes()) && whole
+		case tag&7 == wireBytes && depth <= mostDepth:
+			whole = r.setBytes(tag>>3, in.Bytes(), depth) && whole
 		default:
 			return false
 		}
@@ -162,7 +175,7 @@ func (r *Record) setNumber(field, value uint64) (known bool) {
 	return true
 }
 
-func (r *Record) setBytes(field uint64, value []byte) (known bool) {
+func (r *Record) setBytes(field uint64, value []byte, depth int) (known bool) {
 	switch text := codec.Text(value); field {
 	case fieldPayload:
 		r.Payload = value
@@ -180,8 +193,14 @@ func (r *Record) setBytes(field uint64, value []byte) (known bool) {
 		r.deal().ID = text
 	case fieldLeg:
 		var leg Record
-		known = leg.decode(value, true)
-		r.deal().Legs = append(r.deal().Legs, contract.Leg{To: leg.To, Lane: leg.Lane, Payload: leg.Payload})
+		known = leg.decode(value, depth+1)
+		r.deal().Legs = append(r.deal().Legs,
+			contract.Leg{To: leg.To, Lane: leg.Lane, Payload: leg.Payload, Attachments: leg.Attachments})
+		return known
+	case fieldAttachment:
+		var part Record
+		known = part.decode(value, depth+1)
+		r.Attachments = append(r.Attachments, contract.Attachment{ID: part.Key, Size: int64(part.Index)})
 		return known
 	case fieldTerms:
 		r.deal().Terms = value

@@ -16,6 +16,7 @@ const (
 	AskDefer
 	AskComplete
 	AskAfter
+	AskAttach
 )
 
 var errInvalidRequest = errors.New("invalid_request")
@@ -26,19 +27,23 @@ func Answer(ctx contract.Context, request Request, encoded []byte) (answer Recor
 	var in Record
 	var err error
 	switch whole := in.Decode(encoded); {
-	case !whole || request > AskAfter:
+	case !whole || request > AskAttach:
 		err = errInvalidRequest
 	case request == AskSend:
 		deal := in.deal()
 		answer.Call, err = ctx.Send(contract.Request{
 			To: in.To, Lane: in.Lane, Payload: in.Payload, Timeout: in.Span, Long: in.Long, Legs: deal.Legs,
-			Terms: deal.Terms,
+			Terms: deal.Terms, Attachments: in.Attachments,
 		})
 		answer.Payload = nil
 	case request == AskDefer:
 		err = ctx.Defer()
 	case request == AskComplete:
-		err = ctx.Complete(contract.Completion{Pair: in.Pair, Index: in.Index, Refuse: in.Refuse, Result: in.Payload})
+		err = ctx.Complete(contract.Completion{
+			Pair: in.Pair, Index: in.Index, Refuse: in.Refuse, Result: in.Payload, Attachments: in.Attachments,
+		})
+	case request == AskAttach:
+		err = ctx.Attach(in.Attachments...)
 	default:
 		err = ctx.After(in.Span, in.Payload)
 	}
@@ -60,7 +65,7 @@ func (ask Ask) do(request Request, in Record) (contract.Call, error) {
 // Send implements contract.Context.
 func (ask Ask) Send(r contract.Request) (contract.Call, error) {
 	call, err := ask.do(AskSend, Record{Span: r.Timeout, Call: contract.Call{
-		Pair: contract.Pair{To: r.To, Lane: r.Lane}, Payload: r.Payload, Long: r.Long,
+		Pair: contract.Pair{To: r.To, Lane: r.Lane}, Payload: r.Payload, Long: r.Long, Attachments: r.Attachments,
 		Deal: &contract.Deal{Legs: r.Legs, Terms: r.Terms},
 	}})
 	if err == nil {
@@ -77,13 +82,21 @@ func (ask Ask) Defer() error {
 
 // Complete implements contract.Context.
 func (ask Ask) Complete(c contract.Completion) error {
-	_, err := ask.do(AskComplete,
-		Record{Call: contract.Call{Pair: c.Pair, Index: c.Index, Payload: c.Result}, Refuse: c.Refuse})
+	_, err := ask.do(AskComplete, Record{
+		Call:   contract.Call{Pair: c.Pair, Index: c.Index, Payload: c.Result, Attachments: c.Attachments},
+		Refuse: c.Refuse,
+	})
 	return err
 }
 
 // After implements contract.Context.
 func (ask Ask) After(delay time.Duration, payload []byte) error {
 	_, err := ask.do(AskAfter, Record{Call: contract.Call{Payload: payload}, Span: delay})
+	return err
+}
+
+// Attach implements contract.Context.
+func (ask Ask) Attach(attachments ...contract.Attachment) error {
+	_, err := ask.do(AskAttach, Record{Call: contract.Call{Attachments: attachments}})
 	return err
 }
