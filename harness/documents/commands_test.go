@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -19,7 +18,7 @@ func TestADocumentIsSentReadProvenAndErasedByCommands(t *testing.T) {
 	content := random(5*mib + 17)
 	bill, forged := w.file("debtor-name.pdf", content), w.file("forged.pdf", slices.Concat([]byte{^content[0]}, content[1:]))
 	call := "call port/echo customs/echo hello --key k --attach "
-	var sent inspect.Call
+	var sent struct{ Attachments []struct{ ID string } }
 	w.Decode(w.OK(strings.Fields(call+bill+" --json")...), &sent)
 	id := sent.Attachments[0].ID
 	w.Expect(call+bill, 0, "executed", id, "did not run again")

@@ -1,11 +1,11 @@
 package documents_test
 
 import (
-	"net/http/httptest"
-	"net/http"
 	"bytes"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
@@ -136,13 +136,16 @@ func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	id := w.send("k", content)
 	store, ledger := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "ledger")
 	w.replace(store, w.store("customs"))
+	for _, relay := range w.Network.Relays {
+		w.Stop(relay.Name) // A ledger may not go back past a block that its peer has seen.
+	}
 	w.OK("backup", "customs", ledger)
 	_, err := w.customs.Erase(w.Ctx, "echo", id)
 	w.Must(err)
 
 	w.Stop("customs.gateway0", "customs.gateway1")
 	w.replace(w.store("customs"), store)
-	w.Start()
+	w.Start("customs.gateway0", "customs.gateway1")
 	_, err = w.customs.Describe(w.Ctx, "echo", id)
 	w.expectRefusal(err, ferryv1.Cause_CAUSE_ERASED)
 	w.Until("the erasure is done again", func() bool { return w.holders(w.store("customs"), content) == nil })

@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
-	"tidewater.example/ferry/internal/wire/document"
 )
 
 func TestOnlyATrueResendSharesItsCallsAnswerP6(t *testing.T) {
@@ -20,9 +20,8 @@ func TestOnlyATrueResendSharesItsCallsAnswerP6(t *testing.T) {
 		"the same call":   {func(*txn.Op, *Mailbox) {}, true},
 		"another key":     {func(op *txn.Op, _ *Mailbox) { op.Key += "x" }, false},
 		"another payload": {func(op *txn.Op, _ *Mailbox) { op.Body = []byte("x") }, false},
-		"other terms": {func(op *txn.Op, _ *Mailbox) { op.Terms = []byte("x") }, false},
-"a document": {func(op *txn.Op, _ *Mailbox) { op.Attachments = document.Lists{{{Size: 1}}} }, false},
-"another lane":    {func(op *txn.Op, _ *Mailbox) { op.Lane++ }, false},
+		"a document":      {func(op *txn.Op, _ *Mailbox) { op.Attachments = document.Lists{{{Size: 1}}} }, false},
+		"another lane":    {func(op *txn.Op, _ *Mailbox) { op.Lane++ }, false},
 		"another callee":  {func(op *txn.Op, _ *Mailbox) { op.Peer.Service += "x" }, false},
 		"another caller":  {func(op *txn.Op, _ *Mailbox) { op.Service += "x" }, false},
 		"another token":   {func(_ *txn.Op, box *Mailbox) { box.token = new(Usage) }, false},
@@ -64,5 +63,11 @@ func TestAFullGatewayTakesAFewResendsOfWhatItHoldsR8(t *testing.T) {
 	replies := box.Take()
 	if len(replies) != 1+maxResends || slices.ContainsFunc(replies, func(r Reply) bool { return r.Failure == nil }) {
 		t.Errorf("a call was refused, and its attempts heard %v", replies)
+	}
+}
+
+func TestADealWithOtherTermsIsNoResendP6(t *testing.T) {
+	if contentOf(&txn.Op{Deal: true, Terms: []byte("S1")}) == contentOf(&txn.Op{Deal: true, Terms: []byte("S2")}) {
+		t.Error("it would get the answer of the deal that is held")
 	}
 }
