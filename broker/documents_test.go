@@ -46,7 +46,8 @@ func newOffices(t *testing.T, atCustoms map[string]contract.Contract) offices {
 func (o offices) exchange() {
 	for range 5 {
 		for _, l := range o.all {
-			l.Receive(slices.DeleteFunc(slices.Clone(o.all), func(other *brokertest.Ledger) bool { return other == l })...)
+			l.Receive(slices.DeleteFunc(slices.Clone(o.all),
+				func(other *brokertest.Ledger) bool { return other == l })...)
 		}
 	}
 }
@@ -118,7 +119,8 @@ func TestA3ACallWaitsForItsDocumentsPastTheStallLimitAndKeepsItsPlace(t *testing
 		t.Fatalf("with one document missing, the wants are %v and the hold is %v", wants, held)
 	}
 	o.bring(o.customs)
-	if got := o.expectOutcome("first", contract.Executed, "first"); !slices.Equal(got.Attachments[0], []document.Ref{bill, scan}) {
+	got := o.expectOutcome("first", contract.Executed, "first")
+	if !slices.Equal(got.Attachments[0], []document.Ref{bill, scan}) {
 		t.Errorf("the outcome names %v", got.Attachments)
 	}
 	o.expectOutcome("second", contract.Executed, "second")
@@ -198,7 +200,8 @@ func TestA2ALedgerUnderOlderRulesIsSentNoDocument(t *testing.T) {
 		}}}, brokertest.Spec{Name: "bank"})
 	o := offices{t, all, all[0], all[1]}
 	o.customs.Attaches = true
-	if err := o.port.Step(o.port.Sign("gateway", attaching("k", "customs/echo", bill))).Errors[0]; !errors.Is(err, txn.ErrLaterRules) {
+	block := o.port.Step(o.port.Sign("gateway", attaching("k", "customs/echo", bill)))
+	if err := block.Errors[0]; !errors.Is(err, txn.ErrLaterRules) {
 		t.Fatalf("the older ledger answers a batch with attachments with %v", err)
 	}
 	o.port.Attaches = true // That is another session.
@@ -252,19 +255,24 @@ func TestA3ASenderMustShowADocumentThatItsCalleeHasAlready(t *testing.T) {
 
 func TestA3AWorkerIsShownNothingFromACallThatLacksADocumentOn(t *testing.T) {
 	o := newOffices(t, nil)
-	o.port.Do(attaching("1", "customs/worker"), attaching("2", "customs/worker", bill), attaching("3", "customs/worker"))
+	o.port.Do(attaching("1", "customs/worker"), attaching("2", "customs/worker", bill),
+		attaching("3", "customs/worker"))
 	o.exchange()
 	shown := func(want uint64) {
 		t.Helper()
 		status, calls, _ := o.customs.View().Inbox(&ferryv1.Pair{From: "port/echo", To: "customs/worker"}, 0, 10)
 		var last uint64
 		for _, block := range o.customs.Blocks {
-			for offer := range event.Offers(block.Events.Offers) {
+			for offer, err := range event.Offers(block.Events.Offers) {
+				if err != nil {
+					t.Fatal(err)
+				}
 				last = max(last, offer.Last)
 			}
 		}
 		if status.Received != want || uint64(len(calls)) != want || last != want {
-			t.Fatalf("the inbox has %v and %d calls, and blocks offer up to %d; want %d", status, len(calls), last, want)
+			t.Fatalf("the inbox has %v and %d calls, and blocks offer up to %d; want %d", status, len(calls), last,
+				want)
 		}
 	}
 	shown(1)
@@ -293,7 +301,8 @@ func TestA4AResultsDocumentIsKeptUntilItsCallerHasIt(t *testing.T) {
 		t.Fatalf("the contract saw %v, the outcome has %v, and port wants %v", heard, got.ResultAttachments, wants)
 	}
 	o.expect(o.customs, onDocument(txn.Erase, "mirror", bill), event.InUse)
-	o.port.Do(txn.Op{Kind: txn.Document, Action: txn.Troubled, Service: broker.Echo, Index: wants[0].Number, Body: []byte("slow")})
+	o.port.Do(txn.Op{Kind: txn.Document, Action: txn.Troubled, Service: broker.Echo, Index: wants[0].Number,
+		Body: []byte("slow")})
 	if reports := o.port.View().Reports(); len(reports) != 1 || !strings.Contains(reports[0].Troubles, "slow") {
 		t.Errorf("port reports %v", reports)
 	}
@@ -312,8 +321,9 @@ func TestA4ACallerThatNeverFetchesCannotBarAnErasureForGood(t *testing.T) {
 	o.exchange()
 	caller := txn.AddressOf("port/echo")
 	o.customs.Do(txn.Op{
-		Kind: txn.Vote, Service: broker.Worker, Peer: caller, Index: 1, Round: txn.Shift(1 << 32).Round(0), Accept: true,
-		Long: true,
+		Kind: txn.Vote, Service: broker.Worker, Peer: caller, Index: 1, Round: txn.Shift(1 << 32).Round(0),
+		Accept: true,
+		Long:   true,
 	})
 	complete := txn.Op{Kind: txn.Complete, Service: broker.Worker, Peer: caller, Index: 1, Accept: true}
 	complete.Attachments = document.Lists{{{ID: scan.ID}}}
@@ -345,7 +355,8 @@ func TestA3EachLegOfADealGetsOnlyItsOwnDocuments(t *testing.T) {
 	o.expect(o.port, deal, event.Saved)
 	o.exchange()
 	legs := o.port.View().LookupKey(broker.Echo, "deal").Deal.Legs
-	if o.outcome("deal") != nil || len(wantsOf(o.all[2])) > 0 || len(legs[0].Attachments) != 0 || len(legs[1].Attachments) != 1 {
+	if o.outcome("deal") != nil || len(wantsOf(o.all[2])) > 0 || len(legs[0].Attachments) != 0 ||
+		len(legs[1].Attachments) != 1 {
 		t.Fatalf("before the document has come, bank wants %v and the legs are %v", wantsOf(o.all[2]), legs)
 	}
 	o.customs.Do(o.customs.Arrivals()...)
@@ -353,7 +364,8 @@ func TestA3EachLegOfADealGetsOnlyItsOwnDocuments(t *testing.T) {
 	o.expect(o.port, onDocument(txn.Erase, broker.Echo, bill), event.InUse)
 	o.exchange()
 	got := o.expectOutcome("deal", contract.Executed, "")
-	if !slices.Equal(committed, document.Refs{bill}.Attachments()) || !slices.Equal(got.Attachments.At(1), []document.Ref{bill}) {
+	if !slices.Equal(committed, document.Refs{bill}.Attachments()) ||
+		!slices.Equal(got.Attachments.At(1), []document.Ref{bill}) {
 		t.Errorf("Commit saw %v, and the outcome has %v", committed, got.Attachments)
 	}
 	o.expect(o.customs, onDocument(txn.Erase, "desk", bill), event.Done)
@@ -377,7 +389,8 @@ func TestA5APeriodRunsFromTheLastCallAndCoversEarlierDocuments(t *testing.T) {
 		t.Fatalf("with no period, %v are erased", erased)
 	}
 	o.port.Do(attaching("open", "customs/echo", scan))
-	o.port.Admin(registry.Change{SetDocumentPeriod: &registry.DocumentPeriod{Service: broker.Echo, KeepMs: time.Hour.Milliseconds()}})
+	o.port.Admin(registry.Change{SetDocumentPeriod: &registry.DocumentPeriod{Service: broker.Echo,
+		KeepMs: time.Hour.Milliseconds()}})
 	if erased := erasedAfter(0); !slices.Equal(erased, []string{bill.ID.String() + "~period"}) {
 		t.Fatalf("while a call has the scan, %v are erased", erased)
 	}
@@ -408,7 +421,8 @@ func TestA5EveryUseOfADocumentEndsWithItsCall(t *testing.T) {
 			for i := range calls {
 				first := random.IntN(len(refs) - 2)
 				op := attaching(fmt.Sprint(i), "customs/"+services[random.IntN(3)], refs[first:first+random.IntN(3)]...)
-				op.Lane, op.Timeout, op.Long = uint8(random.IntN(4)), time.Duration(1+random.IntN(60))*time.Second, i%5 == 0
+				op.Lane, op.Timeout, op.Long = uint8(random.IntN(4)), time.Duration(1+random.IntN(60))*time.Second,
+					i%5 == 0
 				if i%7 == 0 {
 					op.SetLegs([]contract.Leg{{To: txn.AddressOf("bank/echo")}, {To: txn.AddressOf("customs/echo")}})
 					op.Attachments = document.ListsOf(refs[:random.IntN(2)], op.Attachments.At(0))
@@ -450,7 +464,8 @@ func TestA5EveryUseOfADocumentEndsWithItsCall(t *testing.T) {
 					}
 				}
 				for key, value := range l.State {
-					if key[0] == '%' && (strings.Contains("ulwpa", key[1:2]) || key[1] == 't' && !bytes.Equal(value, []byte{0, 0})) {
+					if key[0] == '%' && (strings.Contains("ulwpa", key[1:2]) || key[1] == 't' &&
+						!bytes.Equal(value, []byte{0, 0})) {
 						t.Errorf("%s is left with the record %q: %q", l.Name, key, value)
 					}
 				}

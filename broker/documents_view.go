@@ -37,7 +37,8 @@ func (v *View) Documents(asked *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsR
 	if asked.WantsFrom > 0 {
 		v.listWants(asked.WantsFrom, answer)
 	}
-	for number := asked.ErasuresFrom; number > 0 && number <= k.erasures && len(answer.Erasures) < pageErasures; number++ {
+	for number := asked.ErasuresFrom; number > 0 && number <= k.erasures &&
+		len(answer.Erasures) < pageErasures; number++ {
 		answer.Erasures = append(answer.Erasures, v.erasure(number))
 	}
 	if asked.ExpiredByUnixMs > 0 {

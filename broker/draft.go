@@ -141,11 +141,12 @@ func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
 				o.callBytes, receipts = receipts[0].bytes, receipts[1:]
 			}
 			mustDecode("segment", body.Err())
-			if o.message.Kind == route.Word {
+			switch o.message.Kind {
+			case route.Word:
 				o.pair, words = words[0], words[1:]
-			} else if o.message.Kind == route.Release {
+			case route.Release:
 				o.pair = b.pair(r, false, cancelsPair)
-			} else {
+			default:
 				o.pair = b.pair(r, o.message.Kind == route.Call || o.message.Kind == route.Cancel, o.message.Pair)
 			}
 			take(&o)

@@ -59,8 +59,8 @@ func TestAnEarlyBallotCountsOnlyIfAllItsCallsArriveAsTheyWereOfferedW7(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, brokertest.Terms())
-f.b.Attaches = true
-calls := []route.Message{f.job(1, "wheat"), f.job(2, "rye")}
+			f.b.Attaches = true
+			calls := []route.Message{f.job(1, "wheat"), f.job(2, "rye")}
 			ballot := earlyBallot(f.newShift(1).Round(0), calls...)
 			block := f.b.Step(f.a.Forge(f.b, change(calls)...), f.b.Sign("gateway", ballot))
 			for results, err := range event.Results(block.Events.Results) {

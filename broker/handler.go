@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/abi"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"

@@ -18,7 +18,7 @@ func (f *fixture) upgrade(l *brokertest.Ledger) {
 }
 
 const allFeatures = route.ReadsDocuments |
-route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
+	route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
 	route.ReadsFullLegs | route.ReadsDealTerms
 
 // know checks what a and b have heard of each other, and that neither is frozen.

@@ -287,7 +287,8 @@ func (b *Block) savePair(p *pair) {
 		b.saveWorker(w)
 	}
 	if !p.source && p.done < p.received && b.settings.services[p.name.To].isWorker() {
-		if offer := (event.Offer{Place: p.place(p.done + 1), Last: b.offerable(p), Round: p.round}); offer.Last > p.done {
+		offer := event.Offer{Place: p.place(p.done + 1), Last: b.offerable(p), Round: p.round}
+		if offer.Last > p.done {
 			b.events.Offers = offer.AppendTo(b.events.Offers)
 		}
 	}

@@ -45,8 +45,8 @@ type Call struct {
 	// Terms, of up to 1 KiB, say what a deal is about. Every leg sees them, and its proof shows them. A service that
 	// does not read terms refuses the deal. All its ledgers need rules 7.
 	Terms []byte
-	// Attachments are up to 16 documents that the service has uploaded or received. The destination has them whole before
-	// it executes the call. A deal has them in its legs. Both ledgers need rules 7.
+	// Attachments are up to 16 documents that the service has uploaded or received. The destination has them whole
+	// before it executes the call. A deal has them in its legs. Both ledgers need rules 7.
 	Attachments []*Attachment
 }
 

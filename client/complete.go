@@ -110,7 +110,8 @@ func (c *Client) endOf(
 func fulfils(end *ferryv1.Decision, req *ferryv1.CompleteRequest) bool {
 	sameResult := proto.Equal(end.ResultJson, req.Json) &&
 		slices.Equal(end.Result, slices.Concat(req.Result, []byte(req.Text))) &&
-		slices.EqualFunc(end.ResultAttachments, req.Attachments, func(a, b *Attachment) bool { return a.Id == b.GetId() })
+		slices.EqualFunc(end.ResultAttachments, req.Attachments,
+			func(a, b *Attachment) bool { return a.Id == b.GetId() })
 	if req.Refuse {
 		return end.Reason == ferryv1.Reason_REASON_REFUSED && sameResult
 	}

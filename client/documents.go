@@ -61,7 +61,8 @@ func (c *Client) withDocuments(ctx context.Context, try func(context.Context, *a
 }
 
 func askOfDocuments[Request, Response any](
-	ctx context.Context, c *Client, req Request, method func(documentService, context.Context, Request) (Response, error),
+	ctx context.Context, c *Client, req Request, method func(documentService, context.Context, Request) (Response,
+		error),
 ) (res Response, err error) {
 	err = c.withDocuments(ctx, func(ctx context.Context, _ *attempt, s documentService) (err error) {
 		res, err = method(s, ctx, req)
@@ -76,8 +77,8 @@ const uploadBytes = 256 << 10
 // Upload returns once the document is durable in the member's store. It resumes at another gateway if one fails. Name
 // the attachment in a call, a vote or a completion within a day, or it is erased.
 //
-// Each upload gives a new ID, even for the same content. So an app that may resend a call after its own crash stores the
-// attachment with that call's key, before it sends.
+// Each upload gives a new ID, even for the same content. So an app that may resend a call after its own crash stores
+// the attachment with that call's key, before it sends.
 func (c *Client) Upload(ctx context.Context, d Document) (*Attachment, error) {
 	size, err := d.Content.Seek(0, io.SeekEnd)
 	if err != nil {
@@ -207,7 +208,8 @@ func (c *Client) checkAttaching(ctx context.Context, service string, lists ...[]
 			continue
 		}
 		_, err := c.Describe(ctx, service, attachments[0].GetId())
-		if err != nil && !hasCause(err, ferryv1.Cause_CAUSE_ERASED) && !hasCause(err, ferryv1.Cause_CAUSE_HISTORY_LOST) {
+		if err != nil && !hasCause(err, ferryv1.Cause_CAUSE_ERASED) &&
+			!hasCause(err, ferryv1.Cause_CAUSE_HISTORY_LOST) {
 			return err
 		}
 		c.documents.enrolled.Store(service, true)

@@ -159,7 +159,8 @@ func (n *Network) Run() (busy bool) {
 	for _, ledger := range n.ledgers {
 		block := ledger.Receive(n.heardBy(ledger)...)
 		alarmMs := ledger.View().AlarmMs()
-		busy = n.bringDocuments(ledger) || busy || block.Due || len(block.Segments) > 0 || alarmMs != 0 && alarmMs <= block.TimeMs
+		busy = n.bringDocuments(ledger) || busy || block.Due || len(block.Segments) > 0 || alarmMs != 0 &&
+			alarmMs <= block.TimeMs
 	}
 	return busy
 }

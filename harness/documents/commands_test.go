@@ -16,7 +16,7 @@ func TestADocumentIsSentReadProvenAndErasedByCommands(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
 	content := random(5*mib + 17)
-	bill, forged := w.file("debtor-name.pdf", content), w.file("forged.pdf", slices.Concat([]byte{^content[0]}, content[1:]))
+	bill, forged := w.file("debtor-name.pdf", content), w.file("forged.pdf", random(len(content)))
 	call := "call port/echo customs/echo hello --key k --attach "
 	var sent struct{ Attachments []struct{ ID string } }
 	w.Decode(w.OK(strings.Fields(call+bill+" --json")...), &sent)
@@ -44,7 +44,8 @@ func TestADocumentIsSentReadProvenAndErasedByCommands(t *testing.T) {
 		w.Expect("document erasures "+service, 0, id, "app")
 		w.Expect("document get "+service+" "+id+" "+saved+"2", 1, "erased", "by app")
 	}
-	if left := slices.Concat(w.holders(w.Layout.Dir, content), w.holders(w.Layout.Dir, []byte("debtor-name"))); left != nil {
+	left := slices.Concat(w.holders(w.Layout.Dir, content), w.holders(w.Layout.Dir, []byte("debtor-name")))
+	if left != nil {
 		t.Errorf("after both erasures, these have the document or its name: %v", left)
 	}
 	late := w.file("late.json", []byte(w.OK("proof", "port/echo", "k")))

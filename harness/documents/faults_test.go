@@ -23,13 +23,14 @@ import (
 )
 
 func (w *world) parts(ledger string) []string {
-	parts, _ := filepath.Glob(filepath.Join(w.store(ledger), "echo", "*", "[0-9]*.????????????????????????????????????????????????????????????????"))
+	parts, _ := filepath.Glob(filepath.Join(w.store(ledger), "echo", "*",
+		"[0-9]*.????????????????????????????????????????????????????????????????"))
 	return parts
 }
 
 func TestA3ATransferGoesOnThroughTheLossOfEachProcessOnItsPath(t *testing.T) {
 	t.Parallel()
-	w := start(t, func(port, customs *netfile.LedgerPlan) { port.Engine, port.BlockMS = netfile.Comet, 100 })
+	w := start(t, func(port, _ *netfile.LedgerPlan) { port.Engine, port.BlockMS = netfile.Comet, 100 })
 	content := random(200 * mib)
 	killed, least := sync.OnceFunc(func() { w.Process("port.gateway0").Kill() }), int64(len(content))
 	reached := false
@@ -46,7 +47,8 @@ func TestA3ATransferGoesOnThroughTheLossOfEachProcessOnItsPath(t *testing.T) {
 		t.Errorf("the upload went back to byte %d", least)
 	}
 	w.Revive("port.gateway0")
-	saved, err := w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo", Attachments: []*client.Attachment{attachment}})
+	saved, err := w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo",
+		Attachments: []*client.Attachment{attachment}})
 	w.Must(err)
 	w.Pause(w.Process("port.gateway1"))
 	w.Process("port.node0").Kill()
@@ -55,17 +57,18 @@ func TestA3ATransferGoesOnThroughTheLossOfEachProcessOnItsPath(t *testing.T) {
 		w.Revive(name)
 	}
 	w.Process("port.gateway1").Kill()
-	if status, err := w.port.Await(w.Ctx, "echo", saved); err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
+	if status, err := w.port.Await(w.Ctx, "echo", saved); err != nil ||
+		status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 		t.Fatalf("the call ended as %v, %v", status, err)
 	}
-	w.expectContent(w.customs, "echo", attachment.Id, content)
+	w.expectContent(w.customs, attachment.Id, content)
 }
 
 func TestA3DamagedBytesAreNeverServedOrTaken(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
 	content := random(100)
-	attachments := w.upload(w.port, "echo", content)
+	attachments := w.upload(w.port, content)
 	w.Must(os.WriteFile(w.parts("port")[0], random(100), 0o600))
 	_, err := w.port.Download(w.Ctx, "echo", attachments[0].Id, io.Discard)
 	w.expectRefusal(err, ferryv1.Cause_CAUSE_HISTORY_LOST)
@@ -83,11 +86,12 @@ func TestA3AMemberWithNoStoreSaysSo(t *testing.T) {
 	absent := filepath.Join(t.TempDir(), "unmounted")
 	w := start(t, func(_, customs *netfile.LedgerPlan) { customs.Documents = absent })
 	saved, err := w.port.Send(w.Ctx,
-		client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, "echo", random(10))})
+		client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, random(10))})
 	w.Must(err)
 	w.Eventually("trace k", "the directory of documents cannot be used")
 	w.Must(os.Mkdir(absent, 0o700))
-	if status, err := w.port.Await(w.Ctx, "echo", saved); err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
+	if status, err := w.port.Await(w.Ctx, "echo", saved); err != nil ||
+		status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
 		t.Fatalf("once the store is back, the call ends as %v, %v", status, err)
 	}
 }
@@ -102,10 +106,12 @@ func TestA5AnErasureReachesABucketsOldVersions(t *testing.T) {
 	w := start(t, func(port, customs *netfile.LedgerPlan) { port.Documents, customs.Documents = bucket, bucket })
 	content, kept := random(2*mib+100), random(100)
 	id, other := w.send("k", content), w.send("other", kept)
-	w.expectContent(w.customs, "echo", id, content)
+	w.expectContent(w.customs, id, content)
 	// Two gateways may write the same part, and an operator may delete one in the ordinary way.
-	for object := range s3.ListObjects(w.Ctx, miniotest.Bucket, minio.ListObjectsOptions{Prefix: "customs/echo/" + id, Recursive: true}) {
-		_, err := s3.CopyObject(w.Ctx, minio.CopyDestOptions{Bucket: miniotest.Bucket, Object: object.Key, ReplaceMetadata: true},
+	for object := range s3.ListObjects(w.Ctx, miniotest.Bucket,
+		minio.ListObjectsOptions{Prefix: "customs/echo/" + id, Recursive: true}) {
+		_, err := s3.CopyObject(w.Ctx, minio.CopyDestOptions{Bucket: miniotest.Bucket, Object: object.Key,
+			ReplaceMetadata: true},
 			minio.CopySrcOptions{Bucket: miniotest.Bucket, Object: object.Key})
 		w.Must(err)
 		w.Must(s3.RemoveObject(w.Ctx, miniotest.Bucket, object.Key, minio.RemoveObjectOptions{}))
@@ -121,7 +127,7 @@ func TestA5AnErasureReachesABucketsOldVersions(t *testing.T) {
 		t.Errorf("the bucket still has %v", left)
 	}
 	// MinIO has moved them to a trash of its own, which no request can reach, and empties that minutes later.
-	w.expectContent(w.customs, "echo", other, kept)
+	w.expectContent(w.customs, other, kept)
 }
 
 func (w *world) replace(dir, with string) {
@@ -139,6 +145,7 @@ func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	for _, relay := range w.Network.Relays {
 		w.Stop(relay.Name) // A ledger may not go back past a block that its peer has seen.
 	}
+	w.OK("admin", "document-quota", "customs", "port", "1GiB") // A backup may lack the last block.
 	w.OK("backup", "customs", ledger)
 	_, err := w.customs.Erase(w.Ctx, "echo", id)
 	w.Must(err)
@@ -156,8 +163,8 @@ func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	}
 	w.restore("customs", ledger)
 	restored := w.Client("customs")
-	for range restored.ListErasures(w.Ctx, "echo") {
-		t.Fatal("the ledger has not gone back")
+	for erasure, err := range restored.ListErasures(w.Ctx, "echo") {
+		t.Fatalf("the ledger has not gone back: %v, %v", erasure, err)
 	}
 	_, err = restored.Describe(w.Ctx, "echo", id)
 	w.expectRefusal(err, ferryv1.Cause_CAUSE_ERASED)
@@ -178,6 +185,9 @@ func (w *world) restore(ledger, backup string) {
 			w.Must(os.RemoveAll(filepath.Join(w.Layout.ProcessKeys(node.Name), name)))
 		}
 	}
+	for _, gateway := range w.Network.Ledger(ledger).Gateways {
+		w.Must(os.RemoveAll(w.Layout.SeenFile(gateway.Name)))
+	}
 	w.OK("restore", ledger, backup, "--old-validators-gone")
 	w.Start()
 }
@@ -186,12 +196,12 @@ func TestWhatNoCallHasNamedIsSweptAfterADay(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
 	named, unnamed, young, cut := random(100), random(100), random(100), random(mib)
-	id, swept := w.send("k", named), w.upload(w.port, "echo", unnamed)
+	id, swept := w.send("k", named), w.upload(w.port, unnamed)
 	curl{world: w}.expect(400, "PUT", "/documents?service=echo&upload=0123456789012345678901&sha256="+id, cut)
 	w.Must(filepath.WalkDir(w.store("port"), func(path string, _ fs.DirEntry, _ error) error {
 		return os.Chtimes(path, time.Time{}, time.Now().Add(-25*time.Hour))
 	}))
-	fresh := w.upload(w.port, "echo", young)
+	fresh := w.upload(w.port, young)
 	if len(w.parts("port")) != 4 {
 		t.Fatalf("the store has %v", w.parts("port"))
 	}
@@ -203,8 +213,8 @@ func TestWhatNoCallHasNamedIsSweptAfterADay(t *testing.T) {
 	if len(w.parts("port")) != 2 {
 		t.Errorf("the store has %v", w.parts("port"))
 	}
-	w.expectContent(w.port, "echo", id, named)
-	w.expectContent(w.port, "echo", fresh[0].Id, young)
+	w.expectContent(w.port, id, named)
+	w.expectContent(w.port, fresh[0].Id, young)
 	w.Expect("document erasures port/echo", 0, swept[0].Id, "~sweep")
 	// This gateway still remembers the upload.
 	_, err := w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo", Attachments: swept})

@@ -57,16 +57,19 @@ func TestPlainHTTPUploadsReadsRangesAndErases(t *testing.T) {
 	t.Parallel()
 	c := curl{world: start(t, nil)}
 	content := random(2*mib + 500)
-	answer, _ := c.expect(200, "PUT", fmt.Sprintf("/documents?service=echo&name=a.html&sha256=%x", sha256.Sum256(content)),
+	answer, _ := c.expect(200, "PUT", fmt.Sprintf("/documents?service=echo&name=a.html&sha256=%x",
+		sha256.Sum256(content)),
 		content, "Content-Type", "text/html")
 	path := "/documents/" + idPattern.FindString(answer) + "?service=echo"
 	c.gateway = 1
-	if got, header := c.expect(200, "GET", path, nil); got != string(content) || header.Get("Content-Type") != "text/html" ||
+	if got, header := c.expect(200, "GET", path, nil); got != string(content) ||
+		header.Get("Content-Type") != "text/html" ||
 		header.Get("Content-Disposition") != "attachment; filename=a.html" {
 		t.Errorf("it comes with %v, and %d bytes", header, len(got))
 	}
 	for ranges, want := range map[string][]byte{
-		"bytes=0-0": content[:1], "bytes=1048570-1048580": content[1048570:1048581], "bytes=-600": content[len(content)-600:],
+		"bytes=0-0": content[:1], "bytes=1048570-1048580": content[1048570:1048581],
+		"bytes=-600": content[len(content)-600:],
 	} {
 		if got, _ := c.expect(206, "GET", path, nil, "Range", ranges); got != string(want) {
 			t.Errorf("%s gives other bytes", ranges)
@@ -92,8 +95,8 @@ func TestABadUploadIsRefusedAndACutOneIsResumed(t *testing.T) {
 	t.Parallel()
 	c := curl{world: start(t, nil)}
 	content := random(3*mib + 500)
-	if answer, _ := c.expect(400, "PUT", "/documents?service=echo&sha256="+strings.Repeat("00", 32), content); !strings.Contains(answer, "SHA-256") ||
-		c.holders(c.store("port"), content) != nil {
+	answer, _ := c.expect(400, "PUT", "/documents?service=echo&sha256="+strings.Repeat("00", 32), content)
+	if !strings.Contains(answer, "SHA-256") || c.holders(c.store("port"), content) != nil {
 		t.Errorf("a wrong hash gets %s, and leaves %v", answer, c.holders(c.store("port"), content))
 	}
 	c.expect(400, "PUT", "/documents?service=echo", nil)
@@ -118,9 +121,9 @@ func TestABadUploadIsRefusedAndACutOneIsResumed(t *testing.T) {
 	})
 	c.expect(400, "PUT", fmt.Sprint(path, "&offset=", 3*mib), content[3*mib:])
 	rest := fmt.Sprintf("%s&offset=%d&sha256=%x", path, 2*mib, sha256.Sum256(content))
-	answer, _ := c.expect(200, "PUT", rest, content[2*mib:])
+	answer, _ = c.expect(200, "PUT", rest, content[2*mib:])
 	id := idPattern.FindString(answer)
-	c.expectContent(c.port, "echo", id, content)
+	c.expectContent(c.port, id, content)
 
 	// The same upload gives the same ID, so it must not bring back what is erased.
 	c.expect(200, "DELETE", "/documents/"+id+"?service=echo", nil)

@@ -60,9 +60,10 @@ func (w *world) file(name string, content []byte) string {
 	return path
 }
 
-func (w *world) upload(c *client.Client, service string, content []byte) []*client.Attachment {
+func (w *world) upload(c *client.Client, content []byte) []*client.Attachment {
 	w.Helper()
-	attachment, err := c.Upload(w.Ctx, client.Document{Service: service, Name: "scan.pdf", Content: bytes.NewReader(content)})
+	attachment, err := c.Upload(w.Ctx, client.Document{Service: "echo", Name: "scan.pdf",
+		Content: bytes.NewReader(content)})
 	w.Must(err)
 	return []*client.Attachment{attachment}
 }
@@ -70,7 +71,7 @@ func (w *world) upload(c *client.Client, service string, content []byte) []*clie
 // send returns the ID of a document that port's echo has sent to that of customs, once the call is executed.
 func (w *world) send(key string, content []byte) string {
 	w.Helper()
-	attachments := w.upload(w.port, "echo", content)
+	attachments := w.upload(w.port, content)
 	w.expectEnd(client.Call{From: "echo", To: "customs/echo", Key: key, Attachments: attachments}, 0, "")
 	return attachments[0].Id
 }
@@ -85,11 +86,11 @@ func (w *world) expectEnd(call client.Call, reason ferryv1.Reason, result string
 	return status
 }
 
-func (w *world) expectContent(c *client.Client, service, id string, want []byte) {
+func (w *world) expectContent(c *client.Client, id string, want []byte) {
 	w.Helper()
 	var got bytes.Buffer
-	if _, err := c.Download(w.Ctx, service, id, &got); err != nil || !bytes.Equal(got.Bytes(), want) {
-		w.Fatalf("%s reads %d bytes that are not the document's %d: %v", service, got.Len(), len(want), err)
+	if _, err := c.Download(w.Ctx, "echo", id, &got); err != nil || !bytes.Equal(got.Bytes(), want) {
+		w.Fatalf("echo reads %d bytes that are not the document's %d: %v", got.Len(), len(want), err)
 	}
 }
 
@@ -124,8 +125,8 @@ func (w *world) holders(dir string, content []byte) (paths []string) {
 	return paths
 }
 
-// work runs a worker for the desk of customs until stop is called or the test ends.
-func (w *world) work(readsAttachments bool, vote func(*ferryv1.Offer) client.Vote) (stop func()) {
+// work runs a worker for the desk of customs until the test ends.
+func (w *world) work(readsAttachments bool, vote func(*ferryv1.Offer) client.Vote) {
 	ctx, cancel := context.WithCancel(w.Ctx)
 	done := make(chan struct{})
 	go func() {
@@ -144,7 +145,5 @@ func (w *world) work(readsAttachments bool, vote func(*ferryv1.Offer) client.Vot
 			w.Errorf("the worker has ended: %v", err)
 		}
 	}()
-	stop = func() { cancel(); <-done }
-	w.Cleanup(stop)
-	return stop
+	w.Cleanup(func() { cancel(); <-done })
 }

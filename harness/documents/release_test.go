@@ -34,7 +34,7 @@ func TestA2NoProcessOfTheLastReleaseLosesADocument(t *testing.T) {
 	older := plan("older")
 	older.Rules = broker.OldestRules
 	w := start(t, nil, older)
-	call := client.Call{From: "echo", To: "older/echo", Key: "k", Attachments: w.upload(w.port, "echo", random(100))}
+	call := client.Call{From: "echo", To: "older/echo", Key: "k", Attachments: w.upload(w.port, random(100))}
 
 	// A peer is sent none, and has nowhere to put one.
 	w.runAs(released, "older.")

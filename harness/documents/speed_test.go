@@ -67,7 +67,8 @@ func BenchmarkLargest(b *testing.B) {
 					w.Must(err)
 				})
 				timed("call", func() {
-					w.expectEnd(client.Call{From: "echo", To: "customs/echo", Attachments: []*client.Attachment{attachment}}, 0, "")
+					w.expectEnd(client.Call{From: "echo", To: "customs/echo",
+						Attachments: []*client.Attachment{attachment}}, 0, "")
 				})
 				timed("download", func() {
 					_, err := w.customs.Download(w.Ctx, "echo", attachment.Id, io.Discard)

@@ -25,21 +25,22 @@ func TestA4AWorkerReadsDocumentsAndAnswersWithItsOwn(t *testing.T) {
 		}
 		_, err := w.customs.Download(w.Ctx, "desk", offer.Attachments[0].Id, &got)
 		slices.Reverse(got.Bytes())
-		answer, errUpload := w.customs.Upload(w.Ctx, client.Document{Service: "desk", Content: bytes.NewReader(got.Bytes())})
+		answer, errUpload := w.customs.Upload(w.Ctx,
+			client.Document{Service: "desk", Content: bytes.NewReader(got.Bytes())})
 		return client.Vote{Refuse: err != nil || errUpload != nil, Attachments: []*client.Attachment{answer}}
 	})
-	call := client.Call{From: "echo", To: "customs/desk", Attachments: w.upload(w.port, "echo", asked)}
+	call := client.Call{From: "echo", To: "customs/desk", Attachments: w.upload(w.port, asked)}
 	answered := w.expectEnd(call, 0, "").ResultAttachments[0].Id
 	reversed := slices.Clone(asked)
 	slices.Reverse(reversed)
-	w.expectContent(w.port, "echo", answered, reversed)
+	w.expectContent(w.port, answered, reversed)
 	w.Until("customs may erase its copy", func() bool {
 		_, err := w.customs.Erase(w.Ctx, "desk", answered)
 		return err == nil
 	})
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Payload: []byte(answered)}, ferryv1.Reason_REASON_FAILED,
 		"document_erased")
-	others := w.upload(w.customs, "echo", asked)[0].Id
+	others := w.upload(w.customs, asked)[0].Id
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Payload: []byte(others)}, ferryv1.Reason_REASON_FAILED,
 		"no_document")
 
@@ -51,7 +52,7 @@ func TestA4AWorkerReadsDocumentsAndAnswersWithItsOwn(t *testing.T) {
 	w.Expect("complete customs/desk port/echo 4 done --attach "+w.file("report", report), 0)
 	status, err := w.port.Await(w.Ctx, "echo", saved)
 	w.Must(err)
-	w.expectContent(w.port, "echo", status.ResultAttachments[0].Id, report)
+	w.expectContent(w.port, status.ResultAttachments[0].Id, report)
 }
 
 func TestA3AWorkerThatDoesNotReadAttachmentsIsOfferedNoCallThatHasAny(t *testing.T) {
@@ -64,7 +65,7 @@ func TestA3AWorkerThatDoesNotReadAttachmentsIsOfferedNoCallThatHasAny(t *testing
 		}
 		return client.Vote{}
 	})
-	call := client.Call{From: "echo", To: "customs/desk", Key: "k", Attachments: w.upload(w.port, "echo", random(10))}
+	call := client.Call{From: "echo", To: "customs/desk", Key: "k", Attachments: w.upload(w.port, random(10))}
 	_, err := w.port.Send(w.Ctx, call)
 	w.Must(err)
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk"}, 0, "")
@@ -76,11 +77,11 @@ func TestCallsOnAStreamKeepTheirDocuments(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
 	content := random(100)
-	attached, sender := w.upload(w.port, "echo", content), w.port.NewSender()
+	attached, sender := w.upload(w.port, content), w.port.NewSender()
 	pending, err := sender.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: attached})
 	w.Must(err)
 	_, err = pending.Wait(w.Ctx)
 	w.Must(err)
 	w.Eventually("trace k", "executed", attached[0].Id)
-	w.expectContent(w.customs, "echo", attached[0].Id, content)
+	w.expectContent(w.customs, attached[0].Id, content)
 }

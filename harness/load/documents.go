@@ -61,7 +61,8 @@ func (d *Driver) upload(ctx context.Context) {
 		service := d.Plan.Services[d.Plan.Pairs[call.Pair].FromService].Name
 		uploads.Go(func() {
 			for ctx.Err() == nil {
-				attachment, err := d.keys.maker.Upload(ctx, client.Document{Service: service, Content: d.content(number)})
+				attachment, err := d.keys.maker.Upload(ctx,
+					client.Document{Service: service, Content: d.content(number)})
 				if err == nil {
 					d.documents[number].attachment = attachment
 					d.uploaded.push(number, 0)
@@ -98,7 +99,10 @@ func ReadBack(ctx context.Context, drivers []*Driver) (count int, _ error) {
 			pair := d.Plan.Pairs[call.Pair]
 			if reader := readers[int(pair.To)]; reader != nil && call.HeardUs != 0 && call.Reason == contract.Executed {
 				count++
-				reading.Go(func() error { return d.readBack(ctx, reader, d.Plan.Services[pair.ToService].Name, number) })
+				reading.Go(func() error {
+					return d.readBack(ctx, reader, d.Plan.Services[pair.ToService].Name,
+						number)
+				})
 			}
 		}
 	}
@@ -113,7 +117,8 @@ func (d *Driver) readBack(ctx context.Context, reader *client.Client, service st
 		err = errors.New("it has other bytes than were sent")
 	}
 	if err != nil {
-		return fmt.Errorf("a call from %s was executed with document %s, but: %w", d.Plan.Ledgers[d.Ledger].Name, id, err)
+		return fmt.Errorf("a call from %s was executed with document %s, but: %w", d.Plan.Ledgers[d.Ledger].Name, id,
+			err)
 	}
 	return nil
 }

@@ -225,7 +225,8 @@ func (g *gateway) Verdicts(
 			}
 			d.Payload, d.Text, d.Json = content.Render(e.Payload, req.Encoding)
 			d.Result, d.ResultText, d.ResultJson = content.Render(e.Result, req.Encoding)
-			d.DealTerms, d.Attachments, d.ResultAttachments = e.Terms, e.Attachments.Status(), e.ResultAttachments.Status()
+			d.DealTerms, d.Attachments, d.ResultAttachments = e.Terms, e.Attachments.Status(),
+				e.ResultAttachments.Status()
 			return d, len(e.Payload) + len(e.Result) + len(e.Terms) +
 				attachmentBytes*(len(e.Attachments)+len(e.ResultAttachments))
 		},

@@ -10,7 +10,8 @@ import (
 )
 
 func (b *bank) upload(content string) string {
-	attachment, err := b.Client(b.name).Upload(b.Ctx, client.Document{Service: "bank", Content: strings.NewReader(content)})
+	attachment, err := b.Client(b.name).Upload(b.Ctx,
+		client.Document{Service: "bank", Content: strings.NewReader(content)})
 	b.Must(err)
 	return attachment.Id
 }
@@ -50,7 +51,8 @@ func TestRowsNameDocumentsOfCallsResultsAndLegs(t *testing.T) {
 	south.becomes(problems, "")
 
 	for _, c := range []struct{ key, id, want string }{
-		{"b", receipt, "executed <nil> <nil> " + receipt}, {"c", invoice[1:] + "0", "rolled_back refused no_document <nil>"},
+		{"b", receipt, "executed <nil> <nil> " + receipt},
+		{"c", invoice[1:] + "0", "rolled_back refused no_document <nil>"},
 	} {
 		north.exec(call(c.key, invoice, true))
 		south.becomes("SELECT count(*)::text FROM ferry.incoming WHERE pending AND completion IS NULL", "1")

@@ -38,7 +38,8 @@ func TestDocumentsComeWithOffersAndGoWithResults(t *testing.T) {
 		}
 		return e.Type == "call.offer"
 	})
-	status, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk", Attachments: []*client.Attachment{bill}})
+	status, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk",
+		Attachments: []*client.Attachment{bill}})
 	if d.Must(err); !slices.Equal(connect.AttachmentsOf(status.ResultAttachments), permits) {
 		t.Fatalf("the call ends as %v", status)
 	}

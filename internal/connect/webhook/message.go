@@ -18,7 +18,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
-	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // A message is one request. Its ID depends only on its call and step, so it is the same from any copy at any time.
@@ -150,8 +149,8 @@ func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 		err = errors.New(`it has both a "result" and a "result_base64"`)
 	case len(ids) > 0 && (said.Vote != "accept" || offer.Deal != nil):
 		err = errors.New(`"result_attachments" go only with an accept, of a call that is no deal's leg`)
-	case len(ids) > limit.Attachments || slices.ContainsFunc(ids, func(id string) bool { return !isID(id) }):
-		err = fmt.Errorf(`"result_attachments" has %d objects at most, each with a document's "id"`, limit.Attachments)
+	case len(ids) > mostAttachments || slices.ContainsFunc(ids, func(id string) bool { return !isID(id) }):
+		err = fmt.Errorf(`"result_attachments" has %d objects at most, each with a document's "id"`, mostAttachments)
 	case len(result) == 0:
 		err = checkSpelling(answer)
 	}
@@ -160,6 +159,9 @@ func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 	}
 	return connect.VoteOn(offer, said.Vote, result, ids...), nil
 }
+
+// mostAttachments is all that a gateway takes.
+const mostAttachments = 16
 
 var isID = regexp.MustCompile(`^[0-9a-f]{64}$`).MatchString
 

@@ -119,7 +119,8 @@ func New(gateway Gateway, config Config) *Keeper {
 		Name: "ferry_gateway_documents_wanted", Help: "Peers' documents that have yet to arrive.",
 	})
 	k.owed = metrics.NewGauge(prometheus.GaugeOpts{
-		Name: "ferry_gateway_erasures_owed", Help: "Erasures that the ledger has logged and the store may not have done.",
+		Name: "ferry_gateway_erasures_owed",
+		Help: "Erasures that the ledger has logged and the store may not have done.",
 	})
 	return k
 }

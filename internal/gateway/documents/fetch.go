@@ -164,7 +164,8 @@ func (f *fetch) bring(ctx context.Context) error {
 		h, err := f.shelf.readHead(ctx, f.head.copyName)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
 			h.folder = cmp.Or(h.folder, f.head.id.String())
-			if err = f.shelf.mark(ctx, f.want.Service, h.folder, f.head.id.String()); f.want.Size <= rangeParts*document.PartBytes {
+			err = f.shelf.mark(ctx, f.want.Service, h.folder, f.head.id.String())
+			if f.want.Size <= rangeParts*document.PartBytes {
 				count += int((f.want.Size + document.PartBytes - 1) / document.PartBytes) // That saves a round trip.
 			}
 		}
@@ -258,7 +259,9 @@ func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ e
 }
 
 // take checks a piece against the ID before any of it is stored.
-func (f *fetch) take(ctx context.Context, storing *errgroup.Group, cipher document.Cipher, number int, sealed []byte) error {
+func (f *fetch) take(
+	ctx context.Context, storing *errgroup.Group, cipher document.Cipher, number int, sealed []byte,
+) error {
 	errFalse := fmt.Errorf("%s, or whoever carries for it, sends bytes that are not the document's", f.want.Peer)
 	if number == document.ManifestPiece {
 		encoded, errOpen := cipher.Open(document.ManifestPiece, sealed)

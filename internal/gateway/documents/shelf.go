@@ -168,7 +168,8 @@ func (s shelf) parts(ctx context.Context, service, folder string) (map[storedPar
 	for _, object := range objects {
 		number, digits, _ := strings.Cut(path.Base(object.Name), ".")
 		position, errNumber := strconv.Atoi(number)
-		if hash, errHash := hex.DecodeString(digits); errNumber == nil && errHash == nil && len(hash) == len(document.Hash{}) {
+		if hash, errHash := hex.DecodeString(digits); errNumber == nil && errHash == nil &&
+			len(hash) == len(document.Hash{}) {
 			parts[storedPart{position, document.Hash(hash)}] = object.Size
 		}
 	}

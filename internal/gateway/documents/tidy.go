@@ -69,8 +69,8 @@ func (k *Keeper) expire(ctx context.Context) error {
 
 func bookmarkOf(e *ferryv1.Erasure) string { return fmt.Sprintf("%d %s %s", e.Number, e.Service, e.Id) }
 
-// carryOutErasures goes on from the store's own bookmark. So a store that has gone back does them again, and so does one
-// whose ledger has gone back and now has another log.
+// carryOutErasures goes on from the store's own bookmark. So a store that has gone back does them again, and so does
+// one whose ledger has gone back and now has another log.
 func (k *Keeper) carryOutErasures(ctx context.Context) error {
 	bookmark, err := k.shelf.get(ctx, erasuresDone, make([]byte, 256))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

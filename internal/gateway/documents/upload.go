@@ -248,7 +248,8 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 	return nil
 }
 
-// finish writes its mark before it looks for a sweeper's, and a sweeper does the reverse. So one of them sees the other.
+// finish writes its mark before it looks for a sweeper's, and a sweeper does the reverse. So one of them sees the
+// other.
 func (u *upload) finish(ctx context.Context) error {
 	u.id = u.ID()
 	if err := u.shelf.mark(ctx, u.service, u.folder, u.id.String()); err != nil {
@@ -275,4 +276,6 @@ func (h *head) describe() *ferryv1.Document {
 	}
 }
 
-func invalid(format string, args ...any) error { return failed(cause.Invalid("%s", fmt.Sprintf(format, args...))) }
+func invalid(format string, args ...any) error {
+	return failed(cause.Invalid("%s", fmt.Sprintf(format, args...)))
+}

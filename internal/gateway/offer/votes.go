@@ -39,7 +39,8 @@ func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, 
 // reason for refusing keeps its start.
 func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.Failure) {
 	if len(vote.Attachments) > 0 && (vote.Refuse || vote.Defer || vote.Prepare) {
-		return txn.Cast{}, cause.Invalid("vote for index %d: only one that executes its call has attachments", vote.Index)
+		return txn.Cast{}, cause.Invalid("vote for index %d: only one that executes its call has attachments",
+			vote.Index)
 	}
 	defers, prepares := txn.Defers, txn.Prepares
 	if vote.ReadsTerms && rules >= txn.DealTermsRules { // Under earlier rules no leg has terms.

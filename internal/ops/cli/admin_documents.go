@@ -21,7 +21,8 @@ func (a *app) documentQuotaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "document-quota LEDGER PEER SIZE",
 		Short: "Set how much of a peer's documents a member keeps",
-		Long: "Set how much of a peer's documents a member keeps. The PEER * stands for each that has no quota of its " +
+		Long: "Set how much of a peer's documents a member keeps. The PEER * stands for each that has no quota " +
+			"of its " +
 			"own. Past it, that peer's calls with attachments fail until some are erased.",
 		Example: "  ferry admin document-quota customs port 2TiB",
 		Args:    Arguments(3, 3),
@@ -40,7 +41,8 @@ func (s *session) setForDocuments(ctx context.Context, ledger, what string, chan
 	return s.on(ledger, what, func(client *admin.Admin) (uint64, error) {
 		return client.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
 			if r.InForce().Rules < document.Rules {
-				return change, fmt.Errorf("documents need rules %d: run `ferry admin upgrade %s`", document.Rules, ledger)
+				return change, fmt.Errorf("documents need rules %d: run `ferry admin upgrade %s`", document.Rules,
+					ledger)
 			}
 			return change, nil
 		})
@@ -64,7 +66,8 @@ func (s *session) keepDocuments(ctx context.Context, address, period string) err
 		keep = time.Duration(min(count, uint64(registry.LongestKeep/unit)+1)) * unit
 	}
 	if period != forever && (keep < time.Second || keep > registry.LongestKeep) {
-		return usageError{fmt.Errorf("%.40q is not a period: want one from 1s to 99y, such as 90d, or %s", period, forever)}
+		return usageError{fmt.Errorf("%.40q is not a period: want one from 1s to 99y, such as 90d, or %s", period,
+			forever)}
 	}
 	return s.setForDocuments(ctx, l.Name, "set the period of the documents of "+service,
 		registry.Change{SetDocumentPeriod: &registry.DocumentPeriod{Service: service, KeepMs: keep.Milliseconds()}})

@@ -82,8 +82,8 @@ func upload(cmd *cobra.Command, c *client.Client, service, path string) (*client
 	return attachment, nil
 }
 
-// attach uploads files. Each upload gives a new ID, so a file takes that of an earlier attachment at its place if it has
-// the same content. A call that is sent again under its key is then the same call.
+// attach uploads files. Each upload gives a new ID, so a file takes that of an earlier attachment at its place if it
+// has the same content. A call that is sent again under its key is then the same call.
 func attach(
 	cmd *cobra.Command, c *client.Client, service string, given []string, earlier []*client.Attachment,
 ) (attachments []*client.Attachment, _ error) {
@@ -134,7 +134,9 @@ func afresh(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 }
 
 // attachToCall takes a call's one list of files, or one for each leg.
-func attachToCall(ctx context.Context, cmd *cobra.Command, c *client.Client, call *client.Call, given ...[]string) error {
+func attachToCall(
+	ctx context.Context, cmd *cobra.Command, c *client.Client, call *client.Call, given ...[]string,
+) error {
 	var earlier *ferryv1.CallStatus
 	for i, files := range given {
 		var err error

@@ -48,7 +48,8 @@ func (p *progress) set(done int64) {
 	}
 	if time.Since(p.drawnAt) >= redrawEvery || done == p.total {
 		p.drawnAt = time.Now()
-		fmt.Fprintf(p.screen, "\r%.24s [%-*s] %s of %s\x1b[K", p.name, width, strings.Repeat("=", int(width*done/p.total)),
+		fmt.Fprintf(p.screen, "\r%.24s [%-*s] %s of %s\x1b[K", p.name, width,
+			strings.Repeat("=", int(width*done/p.total)),
 			humanize.Bytes(uint64(done)), humanize.Bytes(uint64(p.total)))
 	}
 }

@@ -105,7 +105,8 @@ func (a *app) verifyCommand() *cobra.Command {
 		if untrusted.Format == proof.EvidenceFormat {
 			for _, flag := range []string{"payload", "attachment"} {
 				if cmd.Flags().Changed(flag) {
-					return usageError{fmt.Errorf("--%s is for the proof of a call, and this is a freeze's evidence", flag)}
+					return usageError{fmt.Errorf("--%s is for the proof of a call, and this is a freeze's evidence",
+						flag)}
 				}
 			}
 			return a.verifyEvidence(cmd, known, encoded)

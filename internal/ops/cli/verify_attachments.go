@@ -60,7 +60,8 @@ func findAttachment(verified *proof.Proof, refs document.Refs, path string) (doc
 	case err != nil || len(found) > 0:
 		return found, err
 	case unsalted > 0:
-		return nil, hint.Next(fmt.Errorf("NOT proven: %q cannot be checked, since the proof lacks a document's salt", path),
+		return nil, hint.Next(fmt.Errorf("NOT proven: %q cannot be checked, since the proof lacks a document's salt",
+			path),
 			"use a proof that was made while its member had the document, or the other member's proof")
 	}
 	return nil, hint.Next(fmt.Errorf("NOT proven: %q is none of the call's %d documents", path, len(refs)),

@@ -66,7 +66,8 @@ func (b *bucket) Put(ctx context.Context, name string, content []byte) error {
 }
 
 func (b *bucket) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
-	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name,
+		minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 	} else if err != nil {
@@ -111,7 +112,8 @@ func (b *bucket) Destroy(ctx context.Context, folder string) error {
 	deleting.SetLimit(atOnce)
 	for _, version := range versions {
 		deleting.Go(func() error {
-			return b.client.RemoveObject(ctx, b.name, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID})
+			return b.client.RemoveObject(ctx, b.name, version.Key,
+				minio.RemoveObjectOptions{VersionID: version.VersionID})
 		})
 	}
 	if err := deleting.Wait(); err != nil {

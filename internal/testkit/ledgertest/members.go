@@ -52,7 +52,7 @@ func checkRoles(s *session) {
 			"Inbox":     errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
 			"Registry":  errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
 			"AdminLog":  adminLog,
-"Documents": errorOf(c.Documents(s.ctx, &ledgerv1.DocumentsRequest{WantsFrom: 1})),
+			"Documents": errorOf(c.Documents(s.ctx, &ledgerv1.DocumentsRequest{WantsFrom: 1})),
 			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}

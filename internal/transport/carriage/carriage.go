@@ -137,7 +137,9 @@ func (all *Links) Fetch(ctx context.Context, node ledger.Node, fetch *carriagev1
 }
 
 // Supply answers an errand with the pieces that bring gives, or with its error.
-func (all *Links) Supply(ctx context.Context, node ledger.Node, errand uint64, bring func(context.Context, Take) error) {
+func (all *Links) Supply(
+	ctx context.Context, node ledger.Node, errand uint64, bring func(context.Context, Take) error,
+) {
 	_ = all.Use(node, func(service Service) error { // Whoever fetches asks again.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

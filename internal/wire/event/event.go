@@ -333,8 +333,8 @@ type Queue struct {
 
 // HasNotice reports whether a section has one of a kind.
 func HasNotice(section []byte, kind NoticeKind) bool {
-	for notice := range Notices(section) {
-		if notice.Kind == kind {
+	for notice, err := range Notices(section) {
+		if err == nil && notice.Kind == kind {
 			return true
 		}
 	}

@@ -20,7 +20,8 @@ func (o *Outcome) Status(ledger string, height uint64, timeMs int64) *ferryv1.Ca
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
 		Deal: o.Deal.Status(), Agreed: o.Agreed,
 	}
-	status.Attachments, status.ResultAttachments = ShowAttachments(o.Attachments, status.Deal), o.ResultAttachments.Status()
+	status.Attachments, status.ResultAttachments = ShowAttachments(o.Attachments, status.Deal),
+		o.ResultAttachments.Status()
 	if o.Reason == contract.Executed {
 		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// DefaultDocumentQuota bounds the bytes that a member keeps of one peer's documents, unless its admin says otherwise.
+	// DefaultDocumentQuota bounds the bytes that a member keeps of one peer's documents, unless its admin says
+	// otherwise.
 	DefaultDocumentQuota = 64 << 30
 	// AllPeers names the quota of each peer that has none of its own.
 	AllPeers = "*"
