@@ -80,6 +80,7 @@ var (
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")
 	ownKeyKey       = []byte("E")
+	outputKey       = []byte("%")
 )
 
 func peerKey(out []byte, tag byte, peer string) []byte {

@@ -52,6 +52,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
 - [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
+- [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
@@ -141,6 +142,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [transport](transport.md): why links to a ledger do not use HTTP/2.
 - [wake-ups](wake-ups.md): what a process pays beside its work.
 - [large-sets](large-sets.md): what grows with the square of the validators.
+- [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
+- [pulling-links](pulling-links.md): how validators share their links under a flood.
+- [gray-shares](gray-shares.md): a connection's streams, a gateway's slow disk, what doctor blames, and a minute with no disk.
 - [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.
 - [callers-accounts](callers-accounts.md): what each caller may hold of a node's memory.
 - [relays-on-demand](relays-on-demand.md): teams, roll calls and summonses in place of the sweep.

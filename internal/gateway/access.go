@@ -30,6 +30,8 @@ type access struct {
 	services map[string]*registry.Service
 	rules    uint32
 	expired  map[registry.Key]bool
+	// alone says that the ledger has no other gateway.
+	alone    bool
 	registry *registry.Registry
 }
 
@@ -58,7 +60,8 @@ type grant struct {
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
 func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
-	next.rules, next.expired, next.registry = r.InForce().Rules, expired, r
+	next.rules, next.expired, next.alone = r.InForce().Rules, expired, len(r.Gateways) < 2
+	next.registry = r
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}

@@ -309,6 +309,8 @@ const (
 	TokensUsed
 	// LongCalls is a LongList. It needs rules 6.
 	LongCalls
+	// Granted has what a peer grants. It needs rules 7.
+	Granted
 )
 
 // Documents says that the block has left work for the gateways that keep documents. It needs rules 7.
