@@ -464,7 +464,7 @@ func TestA5EveryUseOfADocumentEndsWithItsCall(t *testing.T) {
 					}
 				}
 				for key, value := range l.State {
-					if key[0] == '%' && (strings.Contains("ulwpa", key[1:2]) || key[1] == 't' &&
+					if key[0] == '+' && (strings.Contains("ulwpa", key[1:2]) || key[1] == 't' &&
 						!bytes.Equal(value, []byte{0, 0})) {
 						t.Errorf("%s is left with the record %q: %q", l.Name, key, value)
 					}

@@ -64,7 +64,7 @@ const (
 	tagLongPlace    = '9' // pair, index: the bytes of a long call that its destination may still have open
 	tagGap          = '3' // service, second, position: the other end of a gap among its appointments
 	tagRecordRation = '1' // member: when its ration of records will be whole again
-	tagDocuments    = '%' // see documents.go
+	tagDocuments    = '+' // see documents.go
 	tagModulePart   = '&' // contract, module, index: a part of its code
 	tagEndedKeys    = 'X' // position: dated keys that wait to be forgotten
 	tagSessions     = 'Y' // position: a session that waits to be forgotten
