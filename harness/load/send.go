@@ -283,7 +283,9 @@ func (d *Driver) answered(number uint32, answer *ferryv1.Answer) {
 		d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
 	case answer.Fate == ferryv1.Fate_FATE_SAVED:
 		d.Calls.Saved(id, answer.Index)
-	case answer.Fate == ferryv1.Fate_FATE_REFUSED:
+		// A route's first document waits until the two ledgers know each other's features. The Go client tries again too.
+	case answer.Fate == ferryv1.Fate_FATE_REFUSED &&
+		(d.documents[number] == nil || answer.Failure.GetRetryAfterMs() == 0):
 		cause := answer.Failure.GetCause()
 		d.Calls.Refused(id, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
 		d.gateways.NoteRefusal(cause)

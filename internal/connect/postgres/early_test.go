@@ -52,7 +52,7 @@ func TestARestoredReservationOfAVoidOfferIsNotCommittedW7(t *testing.T) {
 		INSERT INTO ferry.incoming VALUES ('` + pair + ` #2', 'north/bank', 'south/bank', 0, 2,
 			'{"account": "ann", "amount": -700}', 'void', false, NULL, NULL, 'accept', NULL, NULL, false, NULL, now());
 		SELECT ferry.enqueue(ARRAY[ROW('` + pair + `', 1, 2, NULL, 'executed', NULL, NULL,
-			'{"account": "bob", "amount": -7}', NULL, false, NULL, NULL, 1, 0, NULL, false, NULL)::ferry.inbox])`)
+			'{"account": "bob", "amount": -7}', NULL, false, NULL, NULL, 1, 0, NULL, false, NULL, NULL)::ferry.inbox])`)
 	b.becomes(accounts, "ann 1000 0, bob 994 0")
 }
 
