@@ -142,7 +142,8 @@ func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	id := w.send("k", content)
 	store, ledger := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "ledger")
 	w.replace(store, w.store("customs"))
-	w.Stop("port.node0")                                       // A ledger may not go back past a block that its peer has seen.
+	// A ledger may not go back past a block that its peer has seen.
+	w.Stop("port.node0")
 	w.OK("admin", "document-quota", "customs", "port", "1GiB") // A backup may lack the last block.
 	w.OK("backup", "customs", ledger)
 	_, err := w.customs.Erase(w.Ctx, "echo", id)

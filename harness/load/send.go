@@ -283,7 +283,7 @@ func (d *Driver) answered(number uint32, answer *ferryv1.Answer) {
 		d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
 	case answer.Fate == ferryv1.Fate_FATE_SAVED:
 		d.Calls.Saved(id, answer.Index)
-		// A route's first document waits until the two ledgers know each other's features. The Go client tries again too.
+		// A route's first document is refused until the ledgers have greeted. The Go client tries again too.
 	case answer.Fate == ferryv1.Fate_FATE_REFUSED &&
 		(d.documents[number] == nil || answer.Failure.GetRetryAfterMs() == 0):
 		cause := answer.Failure.GetCause()
