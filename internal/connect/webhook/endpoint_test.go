@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/ferry/internal/connect"
 )
@@ -44,16 +45,18 @@ func TestADeadConnectionOfHTTP2IsLeft(t *testing.T) {
 		}
 		protocols, listener := new(http.Protocols), &pipes{accepted: make(chan net.Conn)}
 		protocols.SetUnencryptedHTTP2(true)
-		// The model itself is used, so that only a lost ping can end its connection.
-		transport := e.transport
-		e.client.Transport = transport
-		transport.Protocols, transport.DialContext = protocols, listener.dial
+		e.transport.Protocols, e.transport.DialContext = protocols, listener.dial
 		succeed := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 		server := &http.Server{Protocols: protocols, Handler: succeed}
 		go func() { _ = server.Serve(listener) }()
-		defer func() { transport.CloseIdleConnections(); _ = server.Close() }()
+		defer func() { e.client.CloseIdleConnections(); _ = server.Close() }()
+		began := time.Now()
 		if e.post(t.Context(), message{}, nil) == nil {
 			t.Fatal("the dead connection has answered")
+		}
+		// Any connection is left in the end, for its age. Only a lost ping ends one this soon.
+		if took := time.Since(began); took > pingAfter+pingTimeout {
+			t.Errorf("the dead connection has lasted for %v", took)
 		}
 		if err := e.post(t.Context(), message{}, nil); err != nil {
 			t.Error(err)
