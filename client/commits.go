@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -58,8 +60,13 @@ func (w *work) commitAll() error {
 		case <-w.ctx.Done():
 			return nil // Whatever ended the work says why.
 		case res := <-w.verdicts:
-			decisions := res.Decisions
+			decisions, size := res.Decisions, 0
 			for range len(w.verdicts) {
+				if w.CommitBytes > 0 {
+					if size += proto.Size(res); size >= w.CommitBytes {
+						break
+					}
+				}
 				res = <-w.verdicts
 				decisions = append(decisions, res.Decisions...)
 			}

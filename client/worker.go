@@ -37,6 +37,9 @@ type Worker struct {
 	// copies could ever share the store, it applies only what Unapplied returns for the stored cursor.
 	// One Commit runs at a time, and gets all the decisions that came during the last.
 	Commit func(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
+	// CommitBytes, if set, leaves later decisions to the next Commit once one has so many bytes. It may be exceeded by
+	// one of the gateway's responses. Without it, a Commit after a long one can get 32 MiB.
+	CommitBytes int
 
 	// MaxRun is the most offers in a run, up to 4,096. Set it if Vote pays a round trip for each run. If it is zero, a
 	// run has as many as its pair answers in about a second, up to 64.

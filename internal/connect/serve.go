@@ -29,12 +29,13 @@ var errOtherHands = errors.New("the connector needs another number of hands")
 type Server struct {
 	Service string
 	Retries *Retries
-	// Early, ReadsTerms, Cursor, Commit and MaxRun are as in client.Worker.
-	Early      bool
-	ReadsTerms bool
-	Cursor     *ferryv1.Cursor
-	Commit     func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error
-	MaxRun     int
+	// Early, ReadsTerms, Cursor, Commit, CommitBytes and MaxRun are as in client.Worker.
+	Early       bool
+	ReadsTerms  bool
+	Cursor      *ferryv1.Cursor
+	Commit      func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error
+	CommitBytes int
+	MaxRun      int
 	// Vote gets the pair's setback, which lasts from one run to the next.
 	Vote func(context.Context, *ferryv1.Run, *Setback) ([]client.Vote, error)
 
@@ -55,7 +56,7 @@ func (s *Server) Run(ctx context.Context, c *client.Client) error {
 		var failure error
 		err := c.Work(working, client.Worker{
 			Service: s.Service, Cursor: s.Cursor, Vote: s.vote, MaxRun: s.MaxRun, Concurrency: hands, Shared: true,
-			ReadsTerms: s.ReadsTerms, Early: s.Early,
+			ReadsTerms: s.ReadsTerms, Early: s.Early, CommitBytes: s.CommitBytes,
 			Commit: func(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 				s.Cursor, failure = next, s.Commit(ctx, decisions, next)
 				return failure

@@ -15,7 +15,11 @@ import (
 
 // The spool only copies the ledger. So once it is full the streams wait, and deliveries make room.
 
-const mostSpooledBytes = 1 << 30
+const (
+	mostSpooledBytes = 1 << 30
+	// writeBytes bounds one write of verdicts. All that gather during a wait might never fit the disk at once.
+	writeBytes = 128 << 10
+)
 
 var errFull = errors.New("it has 1 GiB of requests, or half of its disk's room")
 

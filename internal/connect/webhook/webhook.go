@@ -96,7 +96,7 @@ func (k *connector) start(c *client.Client) error {
 	if k.Serve {
 		server := &connect.Server{
 			Service: k.Service, Retries: k.retries, Cursor: cursors[verdicts], Vote: k.vote, Commit: k.takeVerdicts,
-			ReadsTerms: k.ReadsTerms,
+			ReadsTerms: k.ReadsTerms, CommitBytes: writeBytes,
 		}
 		k.tasks.Go(func() { k.end(server.Run(k.ctx, c)) })
 	}
