@@ -42,15 +42,6 @@ func (b *Block) offeredRoom() uint64 {
 	return max(leastFlight, (allowance-min(allowance, stored))/offeredParts)
 }
 
-// IsOverstocked reports whether a peer's further calls must wait, because the inboxes of a ledger with blocks of so
-// many bytes are over their allowance, and the peer has more than its part of that. Peers that keep to their offers
-// leave the inboxes within it.
-func (v *View) IsOverstocked(peer string, blockBytes int) bool {
-	r, allowance := v.routesWith(peer), inboxBlocks*uint64(blockBytes)
-	part := allowance / uint64(max(offeredParts, len(v.settings.Peers)))
-	return r != nil && r.undecided > 0 && r.inbound.load() > part && v.readAgenda().stored > allowance
-}
-
 // noteUnsealed counts a message that enters its pair's outbox.
 func (b *Block) noteUnsealed(o *outgoing) {
 	if o.message.Kind == route.Call {

@@ -15,7 +15,7 @@ When the CPU was offered ten times what it carries, 76,000 calls were saved in t
 - **It goes in the load message,** whose end earlier rules ignore, so it needs no new feature. Its notice has a kind that earlier gateways pass over.
 - **Only a peer whose calls wait gets the measured grant.** A delivery that is over its intake rate also counts as passed over, so one peer could otherwise lower everyone's grant.
 - **Ages come from counts.** The gateway notes when the n-th call came, and takes calls to leave in order. That needs no record for each call, and covers other gateways' calls.
-- **The proposer enforces the inboxes' allowance, and not the broker.** CometBFT's proposer runs nothing, so a delivery that the broker put off would be stored with every block that tried it.
+- **Nothing holds a peer to the inboxes' allowance.** A proposer that left out its deliveries [stopped sound routes for good](floods-check.md#the-allowance).
 
 What went: the limit that was steered in calls with its four cases, the guess at how many calls are on their way, and the limit from one block's speed. What stayed: the test of whether a queue drains, since
 an outage and a flood leave the same queue, and the broker's timing of a peer that states nothing, which is part of rules 6. So the gateway's rule did not shrink. It was 234 lines, and is about 410.

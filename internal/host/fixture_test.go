@@ -33,10 +33,16 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
+	world := ledgertest.NewWorld(peerName)
+	return newFixtureOf(t, world, world.Spec)
+}
+
+// newFixtureOf lets the ledger's spec differ from its peer's.
+func newFixtureOf(t *testing.T, world *ledgertest.World, spec ledgertest.Spec) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, world: ledgertest.NewWorld(peerName)}
-	f.Memory = ledgertest.NewMemory(t, f.world.Spec)
+	f := &fixture{t: t, ctx: ctx, world: world}
+	f.Memory = ledgertest.NewMemory(t, spec)
 	f.peer = f.world.NewPeer(t, peerName, f.Root())
 	f.gateway, f.relay = f.dial(f.world.Gateway), f.dial(f.world.Relays[peerName])
 	f.Host.Offer(f.peer.Announcement, "")

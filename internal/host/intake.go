@@ -70,7 +70,7 @@ func (h *Host) Fill(take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
 		return
 	}
-	failed := plan.Fill(h.ifAssured(h.withinRoom(h.withinDisk(h.budget.bound(take)))))
+	failed := plan.Fill(h.ifAssured(h.withinDisk(h.budget.bound(take))))
 	if len(failed) > 0 {
 		h.counts.dropped.Add(uint64(len(failed)))
 		h.intake.with(func(pool *mempool.Pool) {
