@@ -61,12 +61,14 @@ type flow struct {
 type grant struct {
 	calls, bytes float64
 	at           time.Time
+	// stated is the peer's last word, to which those may have yet to rise.
+	stated route.Grant
 }
 
 // follow takes a lower grant at once. A higher one may come from a single block that happened to have room, so the
 // grant at most doubles in a second.
 func (g *grant) follow(stated route.Grant, now time.Time) {
-	next := grant{float64(stated.Calls), float64(stated.Bytes), now}
+	next := grant{float64(stated.Calls), float64(stated.Bytes), now, stated}
 	if g.calls > 0 {
 		growth := math.Exp2(now.Sub(g.at).Seconds())
 		next.calls, next.bytes = min(next.calls, g.calls*growth), min(next.bytes, max(g.bytes, 1)*growth)
@@ -101,6 +103,10 @@ func callsIn(span time.Duration, rate float64) int {
 
 // enter counts a call in.
 func (f *flow) enter(size int, now time.Time) {
+	// An idle flow has heard no more grants to rise by.
+	if f.open == 0 {
+		f.grant.follow(f.grant.stated, now)
+	}
 	f.open++
 	f.line.enter(1, now)
 	f.callBytes += (float64(size) - f.callBytes) / float64(min(f.line.entered, sizedCalls))

@@ -124,3 +124,33 @@ func TestOneHighGrantDoesNotLetAFloodInR30(t *testing.T) {
 		t.Errorf("a call took %v", m.slowest)
 	}
 }
+
+// The peer's last word is that it has room again, and an idle route hears no more.
+func TestAnOverloadThatIsLongOverRefusesNoBurstR30(t *testing.T) {
+	m := granting(t, 13*time.Second)
+	m.granted = capacity / 100
+	m.run(5, 1)
+	m.run(1, 0)
+	m.granted = capacity
+	m.run(1, 0)
+	m.granted = 0
+	m.run(60, 0)
+	m.reset()
+	if m.offer("busy", "bank", 5*capacity); len(m.refused) > 0 {
+		t.Errorf("%v of 5 s of the last grant were refused", m.refused)
+	}
+}
+
+func TestACalleeThatIsNoLongerNamedHasItsRoutesGrantR30(t *testing.T) {
+	m := granting(t, 13*time.Second)
+	m.granted, m.callee = capacity/100, "slow"
+	m.run(5, 1)
+	m.run(3, 0)
+	m.granted, m.callee = capacity, ""
+	m.run(20, 1)
+	m.callee = "slow"
+	m.reset()
+	if m.offer("busy", "bank", 5*capacity); len(m.refused) > 0 {
+		t.Errorf("%v of 5 s of the last grant were refused", m.refused)
+	}
+}
