@@ -59,7 +59,8 @@ A refusal costs an app less than an expiry, so the last won. A third of the call
 - **`flood-short`** should end 70% of its lasting rate in its first 10 s, with a p99 excess under 10 s, and refuse nothing afterwards. With a new seed it ended 35%, with 32 s, and refused 1,017 calls afterwards.
   The load was 23 s late by then, since the hub's gateway lacks the CPU to read and refuse 12,000 calls a second. Cheaper refusals come next.
 - **A hub with links of 50 Mbit/s** now fails no other member's call in a flood, but their p99.9 is 7 s at its onset, where the aim is 3.
-- **A third of `trade-small`, on cores that it saturates,** had 1 to 2% of its cut-off refused, while the p99 excess was 5 to 8 s against timeouts of 10. That was before a pace needed late calls to refuse any.
+- **A third of `trade-small`, on cores that it saturates,** had 416 of its cut-off's 39,777 calls refused, and ended 1,748 a second. A build without credit, and without that day's other changes,
+  refused none and ended 1,985. No call expired in either, and each ran once. Two earlier versions refused 386 and 901.
   The whole of `trade-small` and `instant-small` have not been run with credit.
 
 ## What I got wrong
