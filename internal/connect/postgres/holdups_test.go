@@ -18,7 +18,7 @@ import (
 // A pool stands between a connector and its server. As PgBouncer does, it refuses settings at a session's start.
 type pool struct {
 	dir string
-	// The next connection that asks for the outbox's news passes nothing more if mute is set.
+	// The next connection that asks for the outbox's news, or waits for some, passes nothing more if mute is set.
 	mute atomic.Bool
 }
 
@@ -58,7 +58,8 @@ func (p *pool) carry(near net.Conn, server string) {
 	go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
 	data, err := start.Encode(nil)
 	for buffer, dead := make([]byte, 1<<16), false; err == nil; {
-		if dead = dead || strings.Contains(string(data), "ferry.news") && p.mute.Swap(false); !dead {
+		watches := strings.Contains(string(data), "ferry.news") || strings.Contains(string(data), "ferry.doze")
+		if dead = dead || watches && p.mute.Swap(false); !dead {
 			_, _ = far.Write(data)
 		}
 		var n int
