@@ -43,7 +43,7 @@ var nextChanges = map[string]map[string]string{
 			return call.Payload, nil`,
 	},
 	"state.go": {
-		"r.id), r.append(b.value[:0], b.settings.mended())": `r.id), append(r.append(b.value[:0], b.settings.mended()),
+		"r.id), r.append(b.value[:0])": `r.id), append(r.append(b.value[:0]),
 			map[uint32]string{NewestRules: newPart}[b.settings.versions.Rules]...)`,
 		"func (s *state) routesWith": `const newPart = "\xff\xff\xff\xff"
 			func (s *state) routesWith`,
