@@ -37,6 +37,9 @@ type Worker struct {
 	// copies could ever share the store, it applies only what Unapplied returns for the stored cursor.
 	// One Commit runs at a time, and gets all the decisions that came during the last.
 	Commit func(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
+	// CommitBytes, if set, leaves later decisions to the next Commit once one has so many bytes. It may be exceeded by
+	// one of the gateway's responses. Without it, a Commit after a long one can get 32 MiB.
+	CommitBytes int
 
 	// MaxRun is the most offers in a run, up to 4,096. Set it if Vote pays a round trip for each run. If it is zero, a
 	// run has as many as its pair answers in about a second, up to 64.
@@ -60,6 +63,9 @@ type Worker struct {
 	// ReadsTerms says that Vote checks each leg against its offer's Deal.Terms. The other legs count on that, so
 	// without it a vote that prepares or defers a leg with terms fails the deal.
 	ReadsTerms bool
+	// ReadsAttachments says that Vote heeds each offer's Attachments. Without it the worker is offered no call that has
+	// any, and such a call stalls.
+	ReadsAttachments bool
 }
 
 // Vote is a worker's answer to one offer.
@@ -76,6 +82,8 @@ type Vote struct {
 	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
+	// Attachments go with the result of a call that is executed. Upload them first, or the call fails.
+	Attachments []*Attachment
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
 	// call's decision, before the call is offered again, when its early offer is void, or when Work returns. With a
 	// Concurrency over 1 it runs just after that Commit, so that no Vote sees the stock as neither reserved nor taken.

@@ -235,9 +235,6 @@ func (c *checker) flows() {
 			c.fail(path+"routes", "there are only %d from %s to %s", most, class.From, class.To)
 		}
 		c.traffic(path, class.Traffic)
-		if c.file.Has(path + "document_bytes") {
-			c.fail(path+"document_bytes", "this release cannot attach a document to a call")
-		}
 		c.services(path, &class.Services)
 		shares, pairs = append(shares, &class.Share), pairs+class.Pairs
 	}
@@ -304,8 +301,9 @@ func (c *checker) ends(path, from, to string) int {
 }
 
 func (c *checker) traffic(path string, t Traffic) {
-	c.sizes(path+"request_bytes", t.RequestBytes)
-	c.sizes(path+"result_bytes", t.ResultBytes)
+	c.sizes(path+"request_bytes", t.RequestBytes, mostBodyBytes)
+	c.sizes(path+"result_bytes", t.ResultBytes, mostBodyBytes)
+	c.sizes(path+"document_bytes", t.DocumentBytes, limit.DocumentBytes)
 	if c.file.Has(path + "timeouts") {
 		var shares []*float64
 		for i := range t.Timeouts {
@@ -358,7 +356,7 @@ func (c *checker) traffic(path string, t Traffic) {
 	}
 }
 
-func (c *checker) sizes(path string, sizes []Size) {
+func (c *checker) sizes(path string, sizes []Size, mostBytes float64) {
 	if !c.file.Has(path) {
 		return
 	}
@@ -366,7 +364,7 @@ func (c *checker) sizes(path string, sizes []Size) {
 	for i := range sizes {
 		entry := fmt.Sprintf("%s[%d].", path, i)
 		c.require(entry, "range")
-		c.span(entry+"range", sizes[i].Range, mostBodyBytes)
+		c.span(entry+"range", sizes[i].Range, mostBytes)
 		shares = append(shares, &sizes[i].Share)
 	}
 	c.whole(path, shares)

@@ -161,6 +161,7 @@ func (p *previews) of(delivery *route.Delivery) map[topic]*preview {
 			}
 			var wanted topic
 			switch {
+			case m.Parcel != nil: // Only a block can begin to fetch its documents (A3).
 			case m.Kind == route.Call && !m.Leg && len(m.Body) <= txn.EarlyBytes && calls[m.Pair] < txn.EarlyCalls:
 				wanted = topic{m.Pair.To, m.Kind}
 			case m.Kind == route.Receipt && m.Reason != contract.Pending:
