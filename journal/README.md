@@ -145,6 +145,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [wake-ups](wake-ups.md): what a process pays beside its work.
 - [large-sets](large-sets.md): what grows with the square of the validators.
 - [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
+- [cold-sides](cold-sides.md): why a far flood began at 3 MB/s, and how side connections get their buffers.
+- [power-cut](power-cut.md): what a fenced cold start asks of the other members.
+- [placement](placement.md): where a trial on separate machines puts ledgers and buckets, and what those need.
 - [pulling-links](pulling-links.md): how validators share their links under a flood.
 - [gray-shares](gray-shares.md): a connection's streams, a gateway's slow disk, what doctor blames, and a minute with no disk.
 - [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.

@@ -78,7 +78,7 @@ The rest of a flood was refused, and nothing expired. At 100 MB/s up to 8% of th
 
 With the sides and windows alone, one run at 40 MB/s on four shared cores carried all, with a p99 of 2.5 s. So those give that gain, and sealing gives the [gain on narrow links](pulling-links.md#results).
 
-The miss at 100 MB/s is not traced. The suspect is the limit on sealing: it can begin while the sides' windows are still growing, and it takes its round trip from light blocks, which are quicker than full ones.
+The miss at 100 MB/s was put down to the limit on sealing. Its cause was [the sides' receive buffers](cold-sides.md).
 
 ## What is left
 
