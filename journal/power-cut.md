@@ -19,6 +19,20 @@ A node that has not been asked counts as one that has seen nothing. That is soun
 A later block that only one of a member's nodes holds reaches only one of the ledger's nodes, which shows it to the others. If that one is down, the start does not learn of it.
 That matters only if the bucket has gone back too, and neither keeper has the block.
 
+## The result
+
+The scenario was halved to 30 members with three down, and 15 calls a second. Each row is one run on four shared cores, so the difference may be noise. No call failed. The whole scenario has not run on 32 cores.
+
+| Build | Every process served after | The last call that waited was heard after | CPU in those 30 s |
+|---|---|---|---|
+| Before | 10.7 s | 28.8 s | 109 s |
+| After | 8.9 s | 25.1 s | 105 s |
+
+The cores were full for most of that time. From 11 to 19 s after the boot, handshakes were still 27% of the nodes' CPU, and listing the archive 8%.
+
 ## What is left
 
 The questions still grow with the members: each node asks one node of each.
+
+An idle network costs more for each member as it grows. From 35 to 49 s after the start, 15 fenced members used 7.9 thousandths of a core and 94 MiB of private memory each, and 45 used 11.6 and 124 MiB. That is one run of each, and is not traced.
+A node's first round of the members for dismissals would still have been going on among the 45, and not among the 15.
