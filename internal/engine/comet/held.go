@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -94,6 +95,8 @@ func (f *forwarder) measureLag() {
 	f.measured, f.measuredBytes = time.Now(), f.held.bytes
 	head := codec.AppendUints([]byte{clockMessage}, uint64(f.measured.UnixMicro()))
 	for _, to := range f.feeds {
+		// A peer that does not read would be owed one for each time.
+		to.fresh = slices.DeleteFunc(to.fresh, func(t forwarded) bool { return t.note != nil })
 		to.owe(forwarded{note: head})
 	}
 }

@@ -27,12 +27,13 @@ type turns struct {
 	queues map[string]*turn
 	// served is what the last queue to have a turn had had before it. A new queue starts from there.
 	served int
+	// yields outlast their queues, or a faulty node could have each burst wait anew.
+	yields map[string]yield
 }
 
 type turn struct {
 	txs    []forwarded
 	served int
-	yield  yield
 }
 
 func (w *turns) add(t forwarded) {
@@ -51,7 +52,7 @@ func (w *turns) add(t forwarded) {
 func (w *turns) take(now time.Time) (forwarded, bool) {
 	name, least := "", math.MaxInt
 	for other, q := range w.queues {
-		if after := q.served + len(q.txs[0].raw); after < least && !now.Before(q.yield.until) {
+		if after := q.served + len(q.txs[0].raw); after < least && !now.Before(w.yields[other].until) {
 			name, least = other, after
 		}
 	}
@@ -134,6 +135,7 @@ func (f *forwarder) advance(height int64, included []hash, seats decide.Seats) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.seats = seats
+	maps.DeleteFunc(f.waiting.yields, func(_ string, y yield) bool { return y.isForgotten(time.Now()) })
 	gone := func(t forwarded) bool { return t.note == nil && f.bodies.get(t.id).raw == nil }
 	for _, to := range f.feeds {
 		to.revise(func(queue []forwarded) []forwarded { return slices.DeleteFunc(queue, gone) })
@@ -162,7 +164,7 @@ func (f *forwarder) dropLapsed() {
 			lapsed := t.since.Before(listed) && !pending[t.id]
 			if lapsed {
 				f.bodies.place(t.id, 0)
-				q.yield.spared += len(t.raw)
+				f.waiting.noteSpared(name, len(t.raw))
 			}
 			return lapsed
 		})

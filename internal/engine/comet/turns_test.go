@@ -161,8 +161,48 @@ func TestABacklogThatASeniorPeerIsSendingWaitsWhileBlocksTakeIt(t *testing.T) {
 	if yields(yieldFor / 2) {
 		t.Error("it waits on, though no block has taken any of it")
 	}
-	f.waiting.queues[""].yield.spared = sparedBytes
+	f.waiting.noteSpared("", sparedBytes)
 	if !yields(0) {
 		t.Error("both nodes send it, though blocks take the other's")
+	}
+}
+
+func TestASeniorPeersWordHoldsUpOneBurstAndNotEach(t *testing.T) {
+	f := newFan(t)
+	first := f.flood(4)
+	f.yieldTo(first[0], time.Now().Add(-yieldFor))
+	f.expect("after the yield", f.drain(1, 2), first...)
+
+	second := [][]byte{first[0][1:], first[1][1:], first[2][1:]}
+	for _, raw := range second {
+		f.forward(raw, "", 0)
+	}
+	f.yieldTo(second[0], time.Now())
+	f.expect("after a yield that spared nothing", f.drain(1, 2), second...)
+}
+
+func TestAYieldEndsThoughNoBlockOrWriteFollows(t *testing.T) {
+	f := newFan(t)
+	flood := f.flood(2)
+	f.yieldTo(flood[0], time.Now().Add(-yieldFor*9/10))
+	f.drain(1, 2)
+	for limit := time.Now().Add(10 * yieldFor); ; time.Sleep(10 * time.Millisecond) {
+		if _, position := f.bodies.identify(flood[1]); position != unspread {
+			return
+		} else if time.Now().After(limit) {
+			t.Fatal("the transaction still waits for its turn, so no node may propose it")
+		}
+	}
+}
+
+func TestAPeerThatNeverReadsIsOwedOneClock(t *testing.T) {
+	f := newFan(t)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for range 100 {
+		f.measureLag()
+	}
+	if owed := len(f.feeds[1].fresh); owed != 1 {
+		t.Errorf("it is owed %d", owed)
 	}
 }

@@ -22,6 +22,15 @@ type yield struct {
 	spared int
 }
 
+// isForgotten spaces the yields that spare nothing, which thus cost a faulty node's victim a fifth of the time.
+func (y yield) isForgotten(now time.Time) bool { return now.Sub(y.until) > 4*yieldFor }
+
+func (w *turns) noteSpared(queue string, bytes int) {
+	if y, yielded := w.yields[queue]; yielded {
+		w.yields[queue] = yield{y.until, y.spared + bytes}
+	}
+}
+
 // yieldTo follows a large transaction from a senior peer.
 func (f *forwarder) yieldTo(raw []byte, now time.Time) {
 	f.mu.Lock()
@@ -29,12 +38,20 @@ func (f *forwarder) yieldTo(raw []byte, now time.Time) {
 	if len(f.waiting.queues) == 0 {
 		return
 	}
-	q := f.waiting.queues[mempool.QueueOf(raw)]
-	if q == nil {
+	name := mempool.QueueOf(raw)
+	if last := f.waiting.yields[name]; f.waiting.queues[name] == nil ||
+		last.spared < sparedBytes && !last.isForgotten(now) {
 		return
 	}
-	// After a yield that spared nothing it tries again only rarely, which costs a faulty node's victim a fifth.
-	if q.yield.spared >= sparedBytes || now.Sub(q.yield.until) > 4*yieldFor {
-		q.yield = yield{until: now.Add(yieldFor)}
+	if f.waiting.yields == nil {
+		f.waiting.yields = map[string]yield{}
 	}
+	until := now.Add(yieldFor)
+	f.waiting.yields[name] = yield{until: until}
+	// By then the links may be idle, and the ledger too.
+	time.AfterFunc(time.Until(until), func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.giveTurns()
+	})
 }
