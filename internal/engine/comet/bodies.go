@@ -45,7 +45,14 @@ func newBodies(maxBytes int) *bodies {
 	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, ids: map[*byte]hash{}, wants: map[*want]bool{}}
 }
 
-func (b *bodies) add(raw []byte, position uint64) hash {
+func (b *bodies) add(raw []byte, position uint64) hash { return b.addWithin(raw, position, b.maxBytes) }
+
+// addAdmitted is for one that the mempool has taken. Those have as much room again, which no peer's junk can fill.
+func (b *bodies) addAdmitted(raw []byte, position uint64) hash {
+	return b.addWithin(raw, position, 2*b.maxBytes)
+}
+
+func (b *bodies) addWithin(raw []byte, position uint64, maxBytes int) hash {
 	id := sha256.Sum256(raw)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -54,7 +61,7 @@ func (b *bodies) add(raw []byte, position uint64) hash {
 	}
 	if held, known := b.held[id]; known && held.position == unspread && position == 0 {
 		b.held[id] = body{held.raw, b.height, 0}
-	} else if !known && b.bytes+len(raw)+len(b.held)*heldBytes <= b.maxBytes {
+	} else if !known && b.bytes+len(raw)+len(b.held)*heldBytes <= maxBytes {
 		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
 		b.ids[firstByte(raw)] = id
 	}
@@ -81,6 +88,14 @@ func (b *bodies) identify(raw []byte) (id hash, position uint64) {
 	}
 	id = sha256.Sum256(raw)
 	return id, b.get(id).position
+}
+
+// holds reports whether those very bytes are here.
+func (b *bodies) holds(raw []byte) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, held := b.ids[firstByte(raw)]
+	return held
 }
 
 func firstByte(raw []byte) *byte {

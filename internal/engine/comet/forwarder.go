@@ -218,6 +218,8 @@ func (f *forwarder) offer(from *feed, raw []byte, carrier string) {
 	admission, _ := f.host.Offer(raw, carrier)
 	if admission == ledgerv1.Admission_ADMISSION_GAP {
 		f.ask(from)
+	} else if admission == ledgerv1.Admission_ADMISSION_ACCEPTED && !f.bodies.holds(raw) {
+		f.bodies.addAdmitted(raw, 0)
 	}
 }
 

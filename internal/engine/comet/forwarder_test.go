@@ -227,3 +227,22 @@ func TestADripOfTransactionsPutsOffNoRequest(t *testing.T) {
 	cancel()
 	dripping.Wait()
 }
+
+// A large body that has just been sent is not sent again when asked for, so a block would wait for seconds.
+func TestAFaultyPeersJunkDoesNotCrowdOutWhatTheMempoolTook(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	raw := batchOf("bank", p.gateway, 1, 1)
+	for _, node := range []*shared{first, second} {
+		held := node.forwarder.bodies
+		held.add(make([]byte, held.maxBytes), 0)
+	}
+	await(t, "the link is up", func() bool { return len(first.forwarder.connected()) == 1 })
+	if admission, detail := first.host.Offer(raw, ""); admission != ledgerv1.Admission_ADMISSION_ACCEPTED {
+		t.Fatal(admission, detail)
+	}
+	first.forwarder.forward(raw, "", 0)
+	for _, node := range []*shared{first, second} {
+		await(t, "the node has the body", func() bool { return node.forwarder.bodies.get(sha256.Sum256(raw)).raw != nil })
+	}
+}

@@ -41,7 +41,7 @@ func (r *run) full() bool { return r.bytes >= hold.MaxRunBytes || len(r.txs) >= 
 // forward has a transaction reach the peers within a time if the links have room, and after those of its queue
 // that came before it. It never blocks.
 func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
-	id := f.bodies.add(raw, unspread)
+	id := f.bodies.addAdmitted(raw, unspread)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.held.add(forwarded{id: id, raw: raw, carrier: carrier})
