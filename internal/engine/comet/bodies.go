@@ -45,7 +45,7 @@ func newBodies(maxBytes int) *bodies {
 	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, ids: map[*byte]hash{}, wants: map[*want]bool{}}
 }
 
-func (b *bodies) add(raw []byte, position uint64) hash { return b.addWithin(raw, position, b.maxBytes) }
+func (b *bodies) add(raw []byte, position uint64) { b.addWithin(raw, position, b.maxBytes) }
 
 // addAdmitted is for one that the mempool has taken. Those have as much room again, which no peer's junk can fill.
 func (b *bodies) addAdmitted(raw []byte, position uint64) hash {

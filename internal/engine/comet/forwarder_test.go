@@ -243,6 +243,6 @@ func TestAFaultyPeersJunkDoesNotCrowdOutWhatTheMempoolTook(t *testing.T) {
 	}
 	first.forwarder.forward(raw, "", 0)
 	for _, node := range []*shared{first, second} {
-		await(t, "the node has the body", func() bool { return node.forwarder.bodies.get(sha256.Sum256(raw)).raw != nil })
+		await(t, "it has the body", func() bool { return node.forwarder.bodies.get(sha256.Sum256(raw)).raw != nil })
 	}
 }
