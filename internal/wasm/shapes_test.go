@@ -53,11 +53,16 @@ func TestM3TheModulesOwnLimitOnItsStackComesBeforeTheEngines(t *testing.T) {
 	}
 }
 
-func TestM1AFunctionWithManyVariablesAndManyBranchesIsRefused(t *testing.T) {
-	text := guest("", locals(1000)+each(2000, "local.get 0 if end")+addAll(1000))
-	_, err := wasm.Load(moduletest.Text(t, text), wasm.Options{})
-	if err == nil || !strings.Contains(err.Error(), "1001 variables at 4001 branches and calls") {
-		t.Errorf("got %v", err)
+func TestM1AModuleWithManyVariablesAndManyBranchesIsRefused(t *testing.T) {
+	body := func(ifs int) string { return locals(1000) + each(ifs, "local.get 0 if end") + addAll(1000) }
+	for reason, text := range map[string]string{
+		"1001 variables at 4001 branches and calls": guest("", body(2000)),
+		"the limit is 32000000":                     guest(each(40, "(func (param i32 i32) "+body(400)+")"), ""),
+	} {
+		if _, err := wasm.Load(moduletest.Text(t, text), wasm.Options{}); err == nil ||
+			!strings.Contains(err.Error(), reason) {
+			t.Errorf("got %v, and not %q", err, reason)
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ func (m *module) function(r *reader, s signature) code {
 		r.fail("it has %d variables at %d branches and calls, and the limit on their product is %d",
 			w.shape.variables, w.shape.joins, mostCopies)
 	} else {
+		m.copies += w.shape.copies()
 		thread(w.instructions)
 		w.out = w.out.op(ownLocals...)
 		w.body(s)

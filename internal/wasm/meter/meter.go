@@ -74,6 +74,7 @@ const (
 	mostNesting       = 16_384
 	mostFunctionBytes = 1 << 20
 	mostCopies        = 1_000_000
+	mostModuleCopies  = 32_000_000
 )
 
 const header = "\x00asm\x01\x00\x00\x00"
@@ -119,6 +120,8 @@ type module struct {
 	functions []uint32
 	imports   int
 	globals   int
+	// copies adds up those of the functions' shapes.
+	copies int64
 	// exports are those that the instrumenter adds for Mutable.
 	exports code
 	writer  writer
@@ -372,6 +375,10 @@ func (m *module) readCode(r *reader) code {
 		if out = out.sized(m.function(&reader{body, r.err}, m.types[kind])); *r.err != nil {
 			*r.err = fmt.Errorf("function %d: %w", m.imports+i, *r.err)
 		}
+	}
+	if m.copies > mostModuleCopies {
+		r.fail("its functions' variables times their branches and calls come to %d, and the limit is %d", m.copies,
+			mostModuleCopies)
 	}
 	for _, body := range m.helpers() {
 		out = out.sized(body)
