@@ -57,12 +57,13 @@ func checkRoles(s *session) {
 			"Inbox":     errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
 			"Registry":  errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
 			"AdminLog":  adminLog,
+			"Documents": errorOf(c.Documents(s.ctx, &ledgerv1.DocumentsRequest{WantsFrom: 1})),
 			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence Pending Unsettled AdminLog Incoming")
+		"Query Evidence Pending Unsettled AdminLog Incoming Documents")
 	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending " +
 		"Unsettled AdminLog")
 	reader := identity.NewKey()

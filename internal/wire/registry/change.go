@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -62,6 +63,9 @@ type Change struct {
 	Upgrade *Upgrade  `json:"upgrade,omitempty"`
 	SetPace *PacePlan `json:"set_pace,omitempty"`
 	Waive   *Waiver   `json:"waive,omitempty"`
+	// SetDocumentQuota and SetDocumentPeriod each change one entry of their maps.
+	SetDocumentQuota  *DocumentQuota  `json:"set_document_quota,omitempty"`
+	SetDocumentPeriod *DocumentPeriod `json:"set_document_period,omitempty"`
 	// Module and ModulePart deploy a contract as WebAssembly (M1).
 	Module     *ModuleChange `json:"module,omitempty"`
 	ModulePart *ModulePart   `json:"module_part,omitempty"`
@@ -115,6 +119,9 @@ type OrderID struct {
 
 // Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
+	if c.SetDocumentQuota != nil || c.SetDocumentPeriod != nil {
+		return document.Rules
+	}
 	if c.Module != nil || c.ModulePart != nil {
 		return ModuleRules
 	}
@@ -206,6 +213,10 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Approvals = change.SetApprovals
 	case change.SetKeyWindowS != 0:
 		next.KeyWindowS = change.SetKeyWindowS
+	case change.SetDocumentQuota != nil:
+		err = next.setDocumentQuota(*change.SetDocumentQuota)
+	case change.SetDocumentPeriod != nil:
+		err = next.setDocumentPeriod(*change.SetDocumentPeriod)
 	case change.RemoveRelay != "":
 		next.Relays, err = remove(r.Relays, change.RemoveRelay)
 	case change.RemoveGateway != "":
