@@ -26,3 +26,31 @@ so **one call to a module of 1.4 KB would have halted its ledger**. The same pro
 The probe in Go has at most 23 variables and 49,200 copies in a function, and the example in Rust 17 and 4,263. So neither pays for its joins. The probe's frames take 1.5 times as many places as before, summed over its functions.
 
 The last two rows are a known issue. A price that covered a miss would make every load cost 100 times as much, and wazero's time to compile follows no count that I found.
+A module as a whole may have 32 million copies, since each can become machine code. The probe has 3.4 million.
+
+## What reading did not break
+
+I found no way for a run to leave anything to the next. Every store, copy and host write marks its card, tables cannot change, and the globals and `memory.size` are put back. A failure of the state passes through the guest as the node's own.
+Modules that export an import as their entry, or put one in their table, run as they should. Ten loads of a module in turn left a process's memory level. `Decode` ahead of its turn gets its own copy of a call that cannot change within the block.
+
+## On real processes
+
+All of this ran on four cores of a busy machine. The first trial is `ferry bench` with `app.wasm`, altered to run `harness/deal` as a module too and to keep replacing that. The others are a script that records each command and its answer.
+
+| Promise | Trial | Result |
+|---|---|---|
+| M2, with deals, a faulty validator, and empty and old disks | Three ledgers for 130 s, with 2,342 lies, 10 reorganisations, two crashes and 11 activations | No violation in 13,019 calls and 5,149 deals, and nothing unresolved. 270 attempts were refused while the simulated ledger's only node was down. |
+| M1, a change fails no call | Four callers counted through two activations, an empty disk and a restore | 601 calls got 1 to 601, and none failed. The edition changed just twice, and no variable outlived a run or a query. |
+| Open work outlives a change | Two long calls, two prepared deals and their timers | The new module ran the timer, `Abandon`, `Commit` and `Abort`. The last three were counted, and ran once each. |
+| Modules come back with a restore | Every disk deleted, with an activation planned and a timer set | Both then happened. |
+| Compiled code is safe to lose | A bit changed in each file, on a node that had missed an activation | It compiled again, and was then needed for a quorum. |
+| Members upgrade alone | In the counting trial, the caller's whole ledger, the relays and the callee's gateway were the sixth release | It worked, as did that release's `admin` and `doctor`. A node that was put back to it refused to start, and said why. |
+| Rules 6 take no module | An upload to old nodes, and to new ones | Both were refused, with the command to run. |
+| Bad modules are refused | Empty, junk, cut short, 20 MB, version 2, no memory, and the name `echo` | Each was refused with its reason. |
+| Large inputs fail alone | A key of 3 MB, values and results of 2 to 5 MB, 50,000 logs, an error that is not UTF-8 | Each was executed, or rolled back by itself. A result of over 4 MiB says only `panic: trap`. |
+| M3, runaways add under 100 ms | `BenchmarkBesideRunawayModules` with a third ledger, and also `Invoke` and the four handlers of deals | The echo's p99 rose by 25, 34, 61 and 20 ms in four runs, from about 1,005. |
+| M3, a runaway fails alone | The module of 1.4 KB | Before the fix, all four validators exited at its first call. Now that call is rolled back. |
+
+The runaways were one service's on each ledger. Each further such service adds its own four runs to a block.
+
+One node compiled a module again after a restart, for 8 s. Probably a reorganisation had taken back its upload, which deletes the compiled code on disk, and the same upload then found the module still in memory. That costs only time.
