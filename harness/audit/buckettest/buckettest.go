@@ -3,22 +3,18 @@
 package buckettest
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,7 +43,7 @@ type Bucket struct {
 	MayPrune atomic.Bool
 	// Expires drops the versions of an object that is pruned, as a lifecycle rule would in time.
 	Expires atomic.Bool
-	root    *os.Root
+	dir     string
 	server  *httptest.Server
 	// changing makes one step of a condition and its write. An object's name picks the lock.
 	changing [256]sync.Mutex
@@ -69,13 +65,13 @@ func Start(dir, address string) (*Bucket, error) {
 
 // StartBehind is like Start, but requests go to the handler that front returns.
 func StartBehind(dir, address string, front func(bucket http.Handler) http.Handler) (_ *Bucket, err error) {
-	b := new(Bucket)
-	if b.root, err = os.OpenRoot(dir); err != nil {
+	b := &Bucket{dir: dir}
+	if _, err = os.Stat(dir); err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, errors.Join(err, b.root.Close())
+		return nil, err
 	}
 	b.URL = URLAt(listener.Addr().String())
 	b.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: front(http.HandlerFunc(b.serve))}}
@@ -86,13 +82,14 @@ func StartBehind(dir, address string, front func(bucket http.Handler) http.Handl
 // Close waits for the requests that have begun.
 func (b *Bucket) Close() {
 	b.server.Close()
-	_ = b.root.Close() // Nothing was written to it.
 }
 
 func (b *Bucket) serve(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimPrefix(r.URL.Path, "/bucket/")
 	prunes := r.Method == http.MethodDelete && strings.Contains(name, ".recovery/") && !r.URL.Query().Has("versionId")
 	switch {
+	case strings.Contains(name+r.URL.Query().Get("prefix")+r.URL.Query().Get("versionId"), ".."):
+		refuse(w, http.StatusBadRequest, "InvalidArgument")
 	case prunes && b.MayPrune.Load() && !b.Down.Load():
 		b.remove(w, name)
 	case b.Down.Load() || r.Method != http.MethodGet && r.Method != http.MethodPut:
@@ -111,28 +108,37 @@ func refuse(w http.ResponseWriter, status int, code string) {
 	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 }
 
+func (b *Bucket) path(names ...string) string { return path.Join(b.dir, path.Join(names...)) }
+
 func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
-	version := rand.Text()
-	kept := path.Join(versionsDir, name, version)
-	content, err := bodyOf(r)
+	version, versions := rand.Text(), b.path(versionsDir, name)
+	upload := path.Join(path.Dir(versions), version)
+	defer os.Remove(upload)
+	sum, err := receive(upload, r)
 	if err == nil {
 		defer b.lock(name)()
 		if !b.meetsConditions(w, r, name) {
 			return
 		}
-		link := path.Join(versionsDir, version)
-		err = errors.Join(b.root.MkdirAll(path.Dir(kept), 0o700), b.root.MkdirAll(path.Dir(name), 0o700),
-			b.root.WriteFile(link, content, 0o600), b.root.Link(link, kept), b.root.Rename(link, name))
+		err = errors.Join(link(upload, path.Join(versions, version)), link(upload, b.path(name)))
 	}
 	if err != nil {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 		return
 	}
-	w.Header().Set("ETag", tagOf(content))
+	w.Header().Set("ETag", sum.String())
 	w.Header().Set("X-Amz-Version-Id", version)
 }
 
-func tagOf(content []byte) string { return fmt.Sprintf(`"%.16x"`, sha256.Sum256(content)) }
+// link renames only over a file that exists, since a rename between folders locks the whole file system.
+func link(from, to string) error {
+	if err := os.MkdirAll(path.Dir(to), 0o700); err != nil {
+		return err
+	} else if err := os.Link(from, to); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.Rename(from, to)
+}
 
 // meetsConditions refuses an upload that does not.
 func (b *Bucket) meetsConditions(w http.ResponseWriter, r *http.Request, name string) bool {
@@ -140,7 +146,7 @@ func (b *Bucket) meetsConditions(w http.ResponseWriter, r *http.Request, name st
 	if tag == "" && !mustBeFree {
 		return true
 	}
-	switch present, err := b.root.ReadFile(name); {
+	switch present, err := os.ReadFile(b.path(name)); {
 	case err != nil && tag != "":
 		refuse(w, http.StatusNotFound, "NoSuchKey")
 	case err == nil && (mustBeFree || tag != tagOf(present)):
@@ -153,9 +159,9 @@ func (b *Bucket) meetsConditions(w http.ResponseWriter, r *http.Request, name st
 
 func (b *Bucket) remove(w http.ResponseWriter, name string) {
 	defer b.lock(name)()
-	err := b.root.Remove(name)
+	err := os.Remove(b.path(name))
 	if err == nil && b.Expires.Load() {
-		err = b.root.RemoveAll(path.Join(versionsDir, name))
+		err = os.RemoveAll(b.path(versionsDir, name))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
@@ -164,33 +170,11 @@ func (b *Bucket) remove(w http.ResponseWriter, name string) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-const mostPresizedBytes = 64 << 20
-
-// bodyOf undoes the signed chunks in which the last release uploads without TLS.
-func bodyOf(r *http.Request) ([]byte, error) {
-	content := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), mostPresizedBytes)+bytes.MinRead))
-	if !strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
-		_, err := content.ReadFrom(r.Body)
-		return content.Bytes(), err
-	}
-	for chunks := bufio.NewReader(r.Body); ; _, _ = chunks.Discard(len("\r\n")) {
-		header, _ := chunks.ReadString('\n')
-		length, _, _ := strings.Cut(header, ";")
-		size, err := strconv.ParseInt(length, 16, 64)
-		if err == nil {
-			_, err = io.CopyN(content, chunks, size)
-		}
-		if err != nil || size == 0 {
-			return content.Bytes(), err
-		}
-	}
-}
-
 func (b *Bucket) get(w http.ResponseWriter, r *http.Request, name string) {
 	if version := r.URL.Query().Get("versionId"); version != "" {
 		name = path.Join(versionsDir, name, version)
 	}
-	content, err := b.root.ReadFile(name)
+	content, err := os.ReadFile(b.path(name))
 	if err != nil {
 		refuse(w, http.StatusNotFound, "NoSuchKey")
 		return
@@ -209,7 +193,7 @@ func (b *Bucket) list(w http.ResponseWriter, prefix string, versions bool) {
 		Contents, Version []entry
 	}
 	folder, start := path.Split(prefix)
-	files, _ := fs.ReadDir(b.root.FS(), path.Clean(folder)) // A folder with no object is absent.
+	files, _ := os.ReadDir(b.path(folder)) // A folder with no object is absent.
 	for _, file := range files {
 		name := folder + file.Name()
 		if !strings.HasPrefix(file.Name(), start) {
@@ -218,7 +202,7 @@ func (b *Bucket) list(w http.ResponseWriter, prefix string, versions bool) {
 			result.Contents = append(result.Contents, entry{Key: name})
 			continue
 		}
-		kept, _ := fs.ReadDir(b.root.FS(), path.Join(versionsDir, name))
+		kept, _ := os.ReadDir(b.path(versionsDir, name))
 		for _, version := range kept {
 			result.Version = append(result.Version, entry{name, version.Name()})
 		}
