@@ -1,7 +1,6 @@
 package offsite
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -74,11 +73,11 @@ func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) e
 	if err != nil {
 		return err
 	}
-	return f.Put(ctx, name, content)
+	return f.Put(ctx, name, content...)
 }
 
 // encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes.
-func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []byte, _ error) {
+func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ [][]byte, _ error) {
 	record, err := proto.Marshal(b.Record)
 	if err != nil {
 		return "", nil, err
@@ -93,7 +92,7 @@ func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []b
 	}
 	head := f.vouch(key, blockDomain, event.CommitmentOf(b.Record))
 	head = codec.AppendUints(head, uint64(len(record)+sizeOf(decided)))
-	content := bytes.Join(slices.Concat([][]byte{head, record}, decided, b.Writes), nil)
+	content := slices.Concat([][]byte{head, record}, decided, b.Writes)
 	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
 	}

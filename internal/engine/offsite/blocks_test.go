@@ -22,8 +22,9 @@ func TestAFencedCopyHasEachPayloadOnceAndAnyCopyReadsBackWhole(t *testing.T) {
 	}
 	for fenced, times := range map[bool]int{false: 2, true: 1} {
 		block.Fenced = fenced
-		name, content, err := h.encodeBlock(h.keys[0], block)
+		name, pieces, err := h.encodeBlock(h.keys[0], block)
 		h.must(err)
+		content := slices.Concat(pieces...)
 		if bytes.Count(content, call) != times || bytes.Count(content, result) != times {
 			t.Errorf("fenced %t: the copy has %d bytes", fenced, len(content))
 		}

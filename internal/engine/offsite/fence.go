@@ -170,7 +170,7 @@ func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block
 	if err != nil {
 		return err
 	}
-	taken := f.Create(ctx, name, content)
+	taken := f.Create(ctx, name, content...)
 	if !errors.Is(taken, archive.ErrTaken) {
 		return taken
 	}
@@ -180,7 +180,7 @@ func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block
 	} else if err != nil || !b.isCopiedIn(there) {
 		return taken
 	}
-	return f.Put(ctx, name, content)
+	return f.Put(ctx, name, content...)
 }
 
 // checkGate asks for the height once it has the gate, since the node may have gone on meanwhile.

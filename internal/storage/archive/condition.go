@@ -25,21 +25,21 @@ const Absent Version = ""
 
 // Create is Put for a name that is free. It also succeeds if the name has this content, so it may be repeated after
 // any failure. It fails with ErrTaken if the name has anything else, or had until a moment ago.
-func (r Recovery) Create(ctx context.Context, name string, content []byte) error {
+func (r Recovery) Create(ctx context.Context, name string, content ...[]byte) error {
 	return r.create(ctx, name, content, r.wrap(name, content), r.unwrap)
 }
 
 // CreateUnder is Create for an object that GetUnder reads.
 func (r Recovery) CreateUnder(ctx context.Context, name string, key [keyBytes]byte, content []byte) error {
-	return r.create(ctx, name, content, seal(key[:], r.prefix+name, content), under(key))
+	return r.create(ctx, name, [][]byte{content}, seal(key[:], r.prefix+name, content), under(key))
 }
 
-func (r Recovery) create(ctx context.Context, name string, content, sealed []byte, split splitter) error {
+func (r Recovery) create(ctx context.Context, name string, content [][]byte, sealed []byte, split splitter) error {
 	if err := r.archive.bucket.swap(ctx, r.prefix+name, Absent, sealed); !errors.Is(err, ErrChanged) {
 		return r.about(name, err)
 	}
 	found, err := r.get(ctx, Object{Name: name}, max(mostObjectBytes, 2*int64(len(sealed))), split)
-	if IsLoss(err) || err == nil && !bytes.Equal(found, content) {
+	if IsLoss(err) || err == nil && !bytes.Equal(found, bytes.Join(content, nil)) {
 		return r.about(name, ErrTaken)
 	}
 	return err

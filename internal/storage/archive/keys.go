@@ -5,6 +5,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -100,14 +101,22 @@ func (k *keys) pairWith(other identity.PublicKey) []byte {
 // Readers stands for the nodes that can open the manifests which this one writes.
 func (k *keys) Readers() string { return k.readers.Load().name }
 
-func (k *keys) wrap(to *readers, key []byte, name string, content []byte) []byte {
-	// A copy of a block is large, so it is sealed where it stays. eachBytes is room for the head, or one node's key.
-	const eachBytes = 128
-	aead := cipherOf(key)
-	sealedBytes := len(sealedLine) + len(content) + aead.Overhead()
-	object := make([]byte, 0, sealedBytes+eachBytes*(1+len(to.pairs)))
-	object = codec.AppendUints(append(append(object, wrappedLine...), k.self[:]...), uint64(sealedBytes))
-	object = aead.Seal(append(object, sealedLine...), nil, content, []byte(name))
+// wrap takes content in pieces. A copy of a block is large, so those are gathered once, and sealed where they stay.
+func (k *keys) wrap(to *readers, key []byte, name string, content ...[]byte) []byte {
+	const nonceBytes, tagBytes, eachKeyBytes = 12, 16, 128
+	var size int
+	for _, piece := range content {
+		size += len(piece)
+	}
+	head := codec.AppendUints(append([]byte(wrappedLine), k.self[:]...), uint64(len(sealedLine)+nonceBytes+size+tagBytes))
+	nonce, room := make([]byte, nonceBytes), make([]byte, tagBytes+eachKeyBytes*len(to.pairs))
+	_, _ = rand.Read(nonce) // It never fails.
+	head = append(append(head, sealedLine...), nonce...)
+	// Only Join allocates without clearing, and only a cipher that is given its nonce seals without moving.
+	object := bytes.Join(slices.Concat([][]byte{head}, content, [][]byte{room}), nil)
+	block, _ := aes.NewCipher(key)
+	aead, _ := cipher.NewGCM(block)
+	object = aead.Seal(object[:len(head)], nonce, object[len(head):][:size], []byte(name))
 	label := fmt.Sprintf("%x", sha256.Sum256(object))
 	for _, pair := range to.pairs {
 		object = codec.AppendBytes(object, seal(pair, label, key))

@@ -49,15 +49,15 @@ func (r Recovery) List(ctx context.Context, prefix string, versions bool) (found
 	return found, err
 }
 
-// Put returns once an object that the ledger's present nodes can open is durable.
-func (r Recovery) Put(ctx context.Context, name string, content []byte) error {
+// Put returns once an object that the ledger's present nodes can open is durable. Its content may come in pieces.
+func (r Recovery) Put(ctx context.Context, name string, content ...[]byte) error {
 	return r.put(ctx, name, r.wrap(name, content))
 }
 
-func (r Recovery) wrap(name string, content []byte) []byte {
+func (r Recovery) wrap(name string, content [][]byte) []byte {
 	key := make([]byte, keyBytes)
 	_, _ = rand.Read(key) // It never fails.
-	return r.archive.wrap(r.archive.readers.Load(), key, r.prefix+name, content)
+	return r.archive.wrap(r.archive.readers.Load(), key, r.prefix+name, content...)
 }
 
 // PutUnder is Put for an object that whoever has a key can open.
