@@ -250,8 +250,12 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
 	}
-	granted := min(f.grant.calls, f.grant.bytes/max(f.callBytes, 1))
-	return max(fewCalls, callsIn(trip+patience, max(granted, f.pace.rate())))
+	return max(fewCalls, callsIn(trip+patience, f.grantedRate()))
+}
+
+// grantedRate is the calls a second for which a flow has credit while it keeps up.
+func (f *flow) grantedRate() float64 {
+	return max(min(f.grant.calls, f.grant.bytes/max(f.callBytes, 1)), f.pace.rate())
 }
 
 // A request is what a flow asks about a call. One that lags has only half of a jam's limit while others are refused.
@@ -279,7 +283,12 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 	if !f.queued && jam == 0 && (limit == 0 || f.open < limit/2) {
 		return 0
 	}
-	if spared := f.offer(call.service, f.open, f.pace.passing(f.stay)); spared || limit == 0 || f.open < limit {
+	// Until a burst has begun to pass, the pace is only what was asked before it, of which no service's part is small.
+	rate := f.pace.rate()
+	if !f.behind && jam == 0 {
+		rate = f.grantedRate()
+	}
+	if spared := f.offer(call.service, f.open, callsIn(f.stay, rate)); spared || limit == 0 || f.open < limit {
 		return 0
 	}
 	f.turnedAway++

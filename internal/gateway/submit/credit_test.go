@@ -64,6 +64,15 @@ func TestAFloodDoesNotUseUpAQuietServicesGrantR30(t *testing.T) {
 	}
 }
 
+func TestABurstWithLongTimeoutsCostsAServiceWithShortOnesNothingR30(t *testing.T) {
+	m := granting(t, 10*time.Minute)
+	m.offer("manifest", "bank", 8*capacity)
+	m.timeout = 10 * time.Second
+	if m.offer("busy", "bank", capacity/2); len(m.refused) > 0 {
+		t.Errorf("%v were refused", m.refused)
+	}
+}
+
 func TestCallsWithLongTimeoutsAreSavedThroughAnOutageWhateverTheGrantP5(t *testing.T) {
 	m := granting(t, 10*time.Minute)
 	m.peerRoom, m.blockRoom = 0, capacity
