@@ -96,6 +96,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [live-nodes](live-nodes.md): changing the list of nodes while they run.
 - [blocks-on-demand](blocks-on-demand.md): a block's interval becomes a budget, and an idle ledger makes none.
 - [pace](pace.md): how often a busy ledger makes a block, and when it makes fewer.
+- [cut-off](cut-off.md): what fills the machine when the load on fast blocks doubles.
 - [idle-cost](idle-cost.md): what a process does while nothing waits.
 - [quiet-memory](quiet-memory.md): what a quiet node holds.
 - [silent-machines](silent-machines.md): judging silence by round trips.
