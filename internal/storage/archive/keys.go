@@ -108,7 +108,8 @@ func (k *keys) wrap(to *readers, key []byte, name string, content ...[]byte) []b
 	for _, piece := range content {
 		size += len(piece)
 	}
-	head := codec.AppendUints(append([]byte(wrappedLine), k.self[:]...), uint64(len(sealedLine)+nonceBytes+size+tagBytes))
+	sealedBytes := len(sealedLine) + nonceBytes + size + tagBytes
+	head := codec.AppendUints(append([]byte(wrappedLine), k.self[:]...), uint64(sealedBytes))
 	nonce, room := make([]byte, nonceBytes), make([]byte, tagBytes+eachKeyBytes*len(to.pairs))
 	_, _ = rand.Read(nonce) // It never fails.
 	head = append(append(head, sealedLine...), nonce...)
