@@ -43,6 +43,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
 - [early-offers](early-offers.md): how a vote makes the block that delivers its call, and why a false offer does no harm.
 - [hung-copies](hung-copies.md): how soon a copy that hangs is missed, and why workers still have three modes.
+- [storms-of-workers](storms-of-workers.md): what an independent tester tried against workers and connectors, and found.
 - [early-verdicts](early-verdicts.md): telling an app the verdict after two blocks.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
