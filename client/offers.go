@@ -73,6 +73,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 		Outlived: w.outlivedRuns(), Early: w.Early || !w.Shared, HeartbeatMs: uint32(w.heartbeat().Milliseconds()),
+		ReadsAttachments: w.ReadsAttachments,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
@@ -285,7 +286,7 @@ func (w *work) reserve(j *job, offers []*ferryv1.Offer, votes []Vote) []*ferryv1
 		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])
 		cast[i] = &ferryv1.Vote{
 			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
-			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil,
+			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil, Attachments: idsOf(v.Attachments),
 		}
 	}
 	return cast

@@ -31,7 +31,8 @@ type access struct {
 	rules    uint32
 	expired  map[registry.Key]bool
 	// alone says that the ledger has no other gateway.
-	alone bool
+	alone    bool
+	registry *registry.Registry
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -60,6 +61,7 @@ type grant struct {
 func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
 	next.rules, next.expired, next.alone = r.InForce().Rules, expired, len(r.Gateways) < 2
+	next.registry = r
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}
@@ -92,6 +94,7 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 		}
 	}
 	g.access.Store(next)
+	g.documents.Wake()
 	for hash, old := range before {
 		if t := next.grants[hash]; t == nil && expired[hash] {
 			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")))
