@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -64,7 +63,7 @@ func (k *Keeper) explain(err error) error {
 	case errors.Is(err, errDamaged):
 		k.Logger.Error("a document cannot be read", "error", err)
 		return cause.Error(cause.Final(ferryv1.Cause_CAUSE_HISTORY_LOST, "%v", err))
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+	case isFull(err):
 		return cause.Error(cause.Final(ferryv1.Cause_CAUSE_BACKPRESSURE,
 			"the store of documents of %s is full: erase some, or have its operator make room", k.Ledger))
 	}

@@ -136,6 +136,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	begin := sync.OnceFunc(func() {
 		tasks.Go(func() { k.lendForEver(ctx) })
 		tasks.Go(func() { k.tidyForEver(ctx) })
+		tasks.Go(func() { k.recheckForEver(ctx) })
 	})
 	var known *registry.Registry
 	for next, erasures := uint64(1), uint64(0); ; {

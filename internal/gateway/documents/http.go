@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -31,7 +32,9 @@ func WithPlainHTTP(services *connect.Server, next http.Handler) http.Handler {
 		"GET /documents/{id}": plain.download, "DELETE /documents/{id}": plain.erase,
 	} {
 		routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			if err := serve(plain{services, w, r}); err != nil {
+			if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // The parameter would be dropped unseen.
+				front.WriteError(w, 0, cause.InvalidError("the query is not URL-encoded: %.100v", err))
+			} else if err := serve(plain{services, w, r}); err != nil {
 				front.WriteError(w, statuses[cause.Of(err).GetCause()], err)
 			}
 		})
@@ -113,6 +116,8 @@ func (p plain) upload() error {
 	sum, errSum := hex.DecodeString(p.query("sha256"))
 	if errOffset != nil || errSum != nil {
 		return cause.InvalidError("offset is a number of bytes, and sha256 has 64 hexadecimal digits")
+	} else if p.r.Header.Get("Content-Range") != "" {
+		return cause.InvalidError("an upload takes no Content-Range: resume one with `upload` and `offset`")
 	}
 	first := &ferryv1.UploadRequest{
 		Service: p.query("service"), Name: p.query("name"), MediaType: p.mediaType(), Upload: p.query("upload"),
@@ -177,8 +182,36 @@ func (p plain) download() error {
 	if ranges := p.r.Header.Get("Range"); strings.Contains(ranges, ",") {
 		p.r.Header.Del("Range")
 	}
-	http.ServeContent(p.w, p.r, "", time.Time{}, content)
+	held := &heldStatus{ResponseWriter: p.w, status: http.StatusOK}
+	if http.ServeContent(held, p.r, "", time.Time{}, content); content.failure != nil && !held.sent {
+		for _, name := range []string{"Content-Length", "Content-Range", "Content-Disposition", "ETag"} {
+			header.Del(name)
+		}
+		return content.failure
+	}
+	held.send()
 	return nil
+}
+
+// heldStatus keeps a status back until the body's first byte, so that a download that cannot begin can say why.
+type heldStatus struct {
+	http.ResponseWriter
+	status int
+	sent   bool
+}
+
+func (h *heldStatus) WriteHeader(status int) { h.status = status }
+
+func (h *heldStatus) Write(body []byte) (int, error) {
+	h.send()
+	return h.ResponseWriter.Write(body)
+}
+
+func (h *heldStatus) send() {
+	if !h.sent {
+		h.sent = true
+		h.ResponseWriter.WriteHeader(h.status)
+	}
 }
 
 // download is a document for http.ServeContent. Its bytes are asked for at the first read after a seek.
@@ -189,6 +222,8 @@ type download struct {
 	pipe   *io.PipeReader
 	cancel context.CancelFunc
 	done   chan struct{}
+	// failure is why a read has failed.
+	failure error
 }
 
 func (d *download) stop() {
@@ -226,6 +261,8 @@ func (d *download) Read(into []byte) (int, error) {
 		}()
 	}
 	n, err := d.pipe.Read(into)
-	d.offset += int64(n)
+	if d.offset += int64(n); !errors.Is(err, io.EOF) {
+		d.failure = err
+	}
 	return n, err
 }

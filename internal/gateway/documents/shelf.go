@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/carriage"
@@ -22,6 +23,7 @@ import (
 //	SERVICE/FOLDER/N.HASH       a part. The folder is the ID, unless the document was uploaded here
 //	SERVICE/erased/ID           a tombstone, which outlasts a restore of the ledger
 //	~loose/SERVICE/FOLDER/MARK  written first, and kept until a call is known to have had the document
+//	~names/SERVICE/FOLDER/ID    the one document that an upload's name has given; kept for good
 //	~erasures/done              the last entry of the ledger's log that has been carried out
 //
 // A part's name has its hash, so whoever writes one writes the same bytes.
@@ -55,6 +57,8 @@ func (n copyName) tombstone() string { return n.service + "/erased/" + n.id.Stri
 func partsOf(service, folder string) string { return service + "/" + folder + "/" }
 
 func marksOf(service, folder string) string { return looseFolder + partsOf(service, folder) }
+
+func claimsOf(service, folder string) string { return "~names/" + partsOf(service, folder) }
 
 func partName(service, folder string, position int, hash document.Hash) string {
 	return fmt.Sprintf("%s%d.%x", partsOf(service, folder), position, hash)
@@ -100,6 +104,14 @@ func (s shelf) mark(ctx context.Context, service, folder, mark string) error {
 	return s.put(ctx, marksOf(service, folder)+mark, nil)
 }
 
+// claims returns the documents for which a folder has been claimed. It has several only if their uploads raced.
+func (s shelf) claims(ctx context.Context, service, folder string) ([]document.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeWait)
+	defer cancel()
+	claims, err := s.store.List(ctx, claimsOf(service, folder))
+	return idsIn(claims), err
+}
+
 const folderBytes = 2 * len(document.ID{})
 
 // readHead returns the folder too if the manifest is damaged.
@@ -138,11 +150,24 @@ func (s shelf) checkNotErased(ctx context.Context, name copyName) error {
 	return errErased
 }
 
-// wipe leaves only a tombstone. The head goes last, since only it names an upload's folder.
+// wipe leaves only a tombstone. That goes first, for whoever is writing the document to find.
 func (s shelf) wipe(ctx context.Context, name copyName) error {
-	if err := s.put(ctx, name.tombstone(), nil); err != nil {
+	err := s.put(ctx, name.tombstone(), nil)
+	if isFull(err) { // Erasure is how a full store gets room.
+		if err = s.destroy(ctx, name); err == nil {
+			err = s.put(ctx, name.tombstone(), nil)
+		}
+	}
+	if err != nil {
 		return err
 	}
+	return s.destroy(ctx, name)
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// destroy takes the head last, since only it names an upload's folder.
+func (s shelf) destroy(ctx context.Context, name copyName) error {
 	h, err := s.readHead(ctx, name)
 	if h.folder != "" && h.folder != name.id.String() {
 		err = s.store.Destroy(ctx, partsOf(name.service, h.folder))

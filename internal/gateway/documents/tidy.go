@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/storage/blob"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -22,6 +24,8 @@ const (
 	tidyEvery, sweepEvery = time.Minute, 10 * time.Minute
 	// looseFor is how long a document may lie in the store with no call.
 	looseFor = 24 * time.Hour
+	// recheckEvery is how soon erasures are done again if a backup was copied over the store, and left its bookmark.
+	recheckEvery = 24 * time.Hour
 
 	erasuresDone = "~erasures/done"
 )
@@ -109,6 +113,43 @@ func (k *Keeper) carryOutErasures(ctx context.Context) error {
 	}
 }
 
+// recheckForEver goes through the whole log, apart from the erasures that are due, so that it holds up none.
+func (k *Keeper) recheckForEver(ctx context.Context) {
+	for from, pause := uint64(1), time.Duration(0); wake.Sleep(ctx, pause); {
+		var err error
+		switch from, err = k.recheck(ctx, from); {
+		case err != nil && ctx.Err() == nil:
+			k.Logger.Warn("cannot check that erased documents are gone", "error", err)
+			pause = tidyEvery
+		case from == 0:
+			from, pause = 1, recheckEvery
+		default:
+			pause = 0
+		}
+	}
+}
+
+// recheck wipes what the store has of one page of the log. It returns where to go on, or zero at the end.
+func (k *Keeper) recheck(ctx context.Context, from uint64) (next uint64, _ error) {
+	log, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: from})
+	if failure != nil {
+		return from, failed(failure)
+	}
+	for _, e := range log.Erasures {
+		id, _ := document.ParseID(e.Id)
+		name := copyName{e.Service, id}
+		left, err := k.Store.List(ctx, name.folderName())
+		if err == nil && len(left) > 0 {
+			err = k.shelf.wipe(ctx, name)
+		}
+		if err != nil {
+			return e.Number, err
+		}
+		next = e.Number + 1
+	}
+	return next, nil
+}
+
 // sweep looks at the folders that no call is known to have had. So its cost does not follow what the store keeps.
 func (k *Keeper) sweep(ctx context.Context, now time.Time) error {
 	marks, err := k.Store.List(ctx, looseFolder)
@@ -149,15 +190,21 @@ func (k *Keeper) sweepFolder(ctx context.Context, service, folder string, marks 
 	if age < sweepEvery {
 		return nil // Its writer may be at work.
 	}
+	// The marks of a document that is kept are gone, and an upload that is repeated may have left only its first.
+	ids, err := k.shelf.claims(ctx, service, folder)
+	if err != nil {
+		return err
+	}
+	ids = append(ids, slices.DeleteFunc(idsIn(marks), func(id document.ID) bool { return slices.Contains(ids, id) })...)
 	kept := false
-	for _, id := range idsIn(marks) {
+	for _, id := range ids {
 		held, undecided, err := k.sweepDocument(ctx, copyName{service, id}, age >= looseFor)
 		if err != nil || undecided {
 			return err
 		}
 		kept = kept || held
 	}
-	if len(idsIn(marks)) == 0 && age < looseFor {
+	if len(ids) == 0 && age < looseFor {
 		return nil
 	}
 	if !kept {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ type upload struct {
 	head
 	// whole is nil unless the app has given a hash.
 	whole hash.Hash
+	// earlier is the document that the upload's name has given already, if any.
+	earlier *document.Manifest
 }
 
 func (k *Keeper) newUpload(ctx context.Context, service, name, mediaType, token string) (*upload, error) {
@@ -149,6 +152,9 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 	if err := u.enrol(ctx); err != nil {
 		return err
 	}
+	if err := u.recall(ctx); err != nil {
+		return err
+	}
 	if err := u.shelf.mark(ctx, u.service, u.folder, openMark); err != nil {
 		return err
 	}
@@ -183,6 +189,47 @@ func (u *upload) enrol(ctx context.Context) error {
 		u.enrolled.Store(u.service, true)
 	}
 	return err
+}
+
+// A folder has one document, since it is destroyed whole.
+var errOtherContent = invalid("that upload has stored other content: draw a new name for each file")
+
+// recall keeps an upload that is repeated from storing anything but the document that it gave, unless that is erased.
+func (u *upload) recall(ctx context.Context) error {
+	ids, err := u.shelf.claims(ctx, u.service, u.folder)
+	if err != nil || len(ids) != 1 {
+		return err
+	}
+	name := copyName{u.service, ids[0]}
+	if err := u.shelf.checkNotErased(ctx, name); err != nil {
+		return err
+	}
+	h, err := u.shelf.readHead(ctx, name)
+	if u.earlier = h.Manifest; errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+		return nil
+	}
+	return err
+}
+
+// claim writes before it looks, so at most one of two contents that race gets the folder.
+func (u *upload) claim(ctx context.Context) error {
+	if u.earlier != nil {
+		if u.earlier.ID() != u.id {
+			return errOtherContent
+		}
+		return nil
+	}
+	if err := u.shelf.put(ctx, claimsOf(u.service, u.folder)+u.id.String(), nil); err != nil {
+		return err
+	}
+	ids, err := u.shelf.claims(ctx, u.service, u.folder)
+	if err != nil || len(ids) == 1 {
+		return err
+	}
+	if won, err := u.shelf.has(ctx, u.folderName()+"head"); won || err != nil {
+		return err
+	}
+	return errOtherContent
 }
 
 func (u *upload) resume(ctx context.Context, offset uint64) error {
@@ -231,6 +278,9 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 		hashes = append(hashes, sum)
 		storing.Go(func() error {
 			*sum = salt.OfPart(part)
+			if u.earlier != nil && (position >= len(u.earlier.Parts) || u.earlier.Parts[position] != *sum) {
+				return errOtherContent
+			}
 			if err := u.shelf.put(going, partName(u.service, u.folder, position, *sum), part); err != nil {
 				return err // The store's client may still be reading the buffer.
 			}
@@ -252,6 +302,9 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 // other.
 func (u *upload) finish(ctx context.Context) error {
 	u.id = u.ID()
+	if err := u.claim(ctx); err != nil {
+		return err
+	}
 	if err := u.shelf.mark(ctx, u.service, u.folder, u.id.String()); err != nil {
 		return err
 	}
