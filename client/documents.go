@@ -46,9 +46,15 @@ type documentService = ferryv1connect.DocumentServiceClient
 
 // withDocuments is retry for DocumentService. A gateway that lacks it is left for the next.
 func (c *Client) withDocuments(ctx context.Context, try func(context.Context, *attempt, documentService) error) error {
-	lacking := 0
+	lacking, heard := 0, c.heard.Load()
 	return c.retryAt(ctx, c.documents.Set, func(ctx context.Context, a *attempt) error {
 		err := try(ctx, a, a.Documents)
+		// The gateway may not have reached the block whose outcome named the document.
+		if heard > 0 && failureOf(err).GetCause() == ferryv1.Cause_CAUSE_NOT_FOUND {
+			if err = caughtUp(ctx, a, heard); err == nil {
+				err = try(ctx, a, a.Documents)
+			}
+		}
 		if connect.CodeOf(err) != connect.CodeUnimplemented {
 			return err
 		}

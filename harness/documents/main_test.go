@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -104,18 +105,24 @@ func (w *world) expectRefusal(err error, cause ferryv1.Cause) {
 func (w *world) store(ledger string) string { return filepath.Join(w.Layout.Dir, "documents", ledger) }
 
 // holders returns the files under a directory that have the beginning of any part of some content.
-func (w *world) holders(dir string, content []byte) (paths []string) {
+func (w *world) holders(dir string, content []byte) []string {
+	w.Helper()
+	var samples [][]byte
+	for part := range slices.Chunk(content, mib) {
+		samples = append(samples, part[:min(32, len(part))])
+	}
+	return w.holdersOfAny(dir, samples)
+}
+
+func (w *world) holdersOfAny(dir string, samples [][]byte) (paths []string) {
 	w.Helper()
 	w.Must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		var stored []byte
 		if err == nil && entry.Type().IsRegular() {
 			stored, err = os.ReadFile(path)
 		}
-		for at := 0; at < len(content); at += mib {
-			if bytes.Contains(stored, content[at:min(at+32, len(content))]) {
-				paths = append(paths, path)
-				break
-			}
+		if slices.ContainsFunc(samples, func(sample []byte) bool { return bytes.Contains(stored, sample) }) {
+			paths = append(paths, path)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil

@@ -115,7 +115,10 @@ func (op *Op) checkAttachments() error {
 	case op.Attachments == nil:
 		return nil
 	case op.Kind == Send && op.Deal:
-		legs, _ := DecodeLegs(op.Body)
+		legs, err := DecodeLegs(op.Body)
+		if err != nil {
+			return err
+		}
 		lists = len(legs)
 	case op.Kind == Send:
 	case op.Kind != Vote && op.Kind != Complete || !op.Accept || op.Oversized || op.Long:

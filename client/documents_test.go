@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/transport/failover"
+)
+
+// laggingKeeper knows of a result's document from block 4 on.
+type laggingKeeper struct {
+	documentService
+	height uint64
+}
+
+func (g laggingKeeper) Describe(context.Context, *ferryv1.DescribeRequest) (*ferryv1.DescribeResponse, error) {
+	if g.height < 4 {
+		return nil, cause.Error(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "there is no such document"))
+	}
+	return &ferryv1.DescribeResponse{Document: &ferryv1.Document{Size: 1}}, nil
+}
+
+func TestAGatewayThatIsBehindCannotDenyAResultsDocument(t *testing.T) {
+	var links []failover.Link
+	for _, height := range []uint64{3, 5} {
+		links = append(links, failover.Link{
+			GatewayServiceClient: lagging{height: height}, Documents: laggingKeeper{height: height}, Conn: talkative{},
+		})
+	}
+	c := &Client{ctx: t.Context(), patience: time.Minute}
+	c.documents.Set = failover.NewSet(links...)
+	c.hear(4)
+	if described, err := c.Describe(t.Context(), "", "id"); described.GetSize() != 1 {
+		t.Errorf("the document that block 4 named is %v: %v", described, err)
+	}
+}
