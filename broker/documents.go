@@ -38,7 +38,7 @@ func (s *settings) hasDocuments() bool { return s.versions.Rules >= document.Rul
 
 // book is the ledger's own record.
 type book struct {
-	// inUse says that some service is enrolled.
+	// inUse says that some service is enrolled, or has been sent a document.
 	inUse bool
 	// wants and erasures are the last numbers given. No want is on a page before firstPage.
 	wants, firstPage, erasures uint64
@@ -142,9 +142,14 @@ func (s *state) copyOf(service string, id document.ID) copyOf {
 func (c *copyOf) held() bool { return c.size > 0 && c.erasure == 0 }
 
 func (b *Block) editCopy(service string, id document.ID, edit func(*copyOf)) {
-	b.enrolService(service)
+	if !b.book().inUse {
+		b.editBook(func(k *book) { k.inUse = true })
+	}
 	c := b.copyOf(service, id)
-	edit(&c)
+	// A peer's word alone must not enrol a service, whose gateways may all be of an earlier release.
+	if edit(&c); c.held() {
+		b.enrolService(service)
+	}
 	key := copyKey(service, id)
 	if c == (copyOf{service: service, id: id}) {
 		b.store.Delete(key) // It was wanted, and never came.

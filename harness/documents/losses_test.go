@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // sweepADayLater returns once port's store has nothing loose.
@@ -107,4 +108,25 @@ func TestPlainHTTPGivesTheReasonWhyADownloadCannotBegin(t *testing.T) {
 	if c.Must(err); res.Body.Close() != nil || res.StatusCode == http.StatusOK {
 		t.Errorf("a damaged document gets %s", res.Status)
 	}
+}
+
+func TestADocumentThatNeverArrivedCanBeSentAgainADayLater(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	call := client.Call{From: "echo", To: "port/echo", Key: "cut", Attachments: w.upload(w.customs, random(100))}
+	part := w.parts("customs")[0]
+	w.Must(os.Rename(part, part+".away"))
+	_, err := w.customs.Send(w.Ctx, call)
+	w.Must(err)
+	w.Eventually("trace cut", "cannot read the document from its store")
+	w.OK("cancel", "customs/echo", "cut")
+	w.Eventually("trace cut", "cancelled")
+	w.Must(os.Rename(part+".away", part))
+	w.sweepADayLater()
+	call.Key = "again"
+	status, err := w.customs.Call(w.Ctx, call)
+	if w.Must(err); status.Reason != 0 {
+		err = fmt.Errorf("the call is rolled back with %q", status.Result)
+	}
+	openbug.Shows(t, "A document whose call ended before it arrived is barred from that service a day later", err)
 }

@@ -73,3 +73,25 @@ func TestA2NoProcessOfTheLastReleaseLosesADocument(t *testing.T) {
 	w.runAs("", "relay")
 	w.expectEnd(call, 0, "")
 }
+
+func TestA2APeersDocumentDoesNotShutOutAServicesOlderGateways(t *testing.T) {
+	t.Parallel()
+	released := testnet.BuildLastRelease(t, "cmd/ferry")
+	w := start(t, nil)
+	w.runAs(released, "customs.gateway")
+	w.expectEnd(client.Call{From: "echo", To: "customs/echo"}, 0, "")
+	_, err := w.port.Send(w.Ctx,
+		client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, random(10))})
+	w.Must(err)
+	w.Eventually("trace k", "for its document")
+	w.Expect("call customs/echo port/echo", 0, "executed")
+
+	// Once the service has the document, an app could attach it.
+	w.runAs("", "customs.gateway1")
+	w.Eventually("trace k", "executed")
+	if _, err := w.Link("customs", w.Token("customs")).Call(w.Ctx, &ferryv1.CallRequest{
+		Call: &ferryv1.Call{From: "echo", To: "port/echo", Key: "dropped"},
+	}); err == nil || !strings.Contains(err.Error(), "too old") {
+		t.Errorf("the older gateway answers %v", err)
+	}
+}

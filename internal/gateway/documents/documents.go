@@ -190,3 +190,19 @@ func (k *Keeper) record(ctx context.Context, name copyName) (*ledgerv1.Documents
 	res, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{Service: name.service, Id: name.id[:]})
 	return res, failed(failure)
 }
+
+// enrol has the ledger refuse what an older gateway sends for a service, before the store has a document that its app
+// could attach (A2).
+func (k *Keeper) enrol(ctx context.Context, service string) error {
+	if _, known := k.enrolled.Load(service); known {
+		return nil
+	}
+	res, err := k.record(ctx, copyName{service: service})
+	if err == nil && !res.Enrolled {
+		err = failed(k.own(ctx, service, txn.Enrol, 0, nil).Failure)
+	}
+	if err == nil {
+		k.enrolled.Store(service, true)
+	}
+	return err
+}

@@ -189,6 +189,9 @@ func (f *fetch) bring(ctx context.Context) error {
 }
 
 func (f *fetch) finish(ctx context.Context) error {
+	if err := f.enrol(ctx, f.want.Service); err != nil {
+		return err
+	}
 	err := f.shelf.writeHead(ctx, &f.head)
 	f.whole = err == nil
 	return err

@@ -20,7 +20,6 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // An upload's name makes its salt, so a short one could be guessed after an erasure.
@@ -149,7 +148,7 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 	case len(first.Sha256) > 0:
 		return invalid("a SHA-256 has 32 bytes")
 	}
-	if err := u.enrol(ctx); err != nil {
+	if err := u.enrol(ctx, u.service); err != nil {
 		return err
 	}
 	if err := u.recall(ctx); err != nil {
@@ -174,21 +173,6 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 		return invalid("the document's SHA-256 is %x, and not %x; it is not stored", u.whole.Sum(nil), first.Sha256)
 	}
 	return u.finish(ctx)
-}
-
-// enrol has the ledger refuse what an older gateway sends for the service, before any app has an ID to attach (A2).
-func (u *upload) enrol(ctx context.Context) error {
-	if _, known := u.enrolled.Load(u.service); known {
-		return nil
-	}
-	res, err := u.record(ctx, u.copyName)
-	if err == nil && !res.Enrolled {
-		err = failed(u.own(ctx, u.service, txn.Enrol, 0, nil).Failure)
-	}
-	if err == nil {
-		u.enrolled.Store(u.service, true)
-	}
-	return err
 }
 
 // A folder has one document, since it is destroyed whole.
