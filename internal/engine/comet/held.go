@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -40,7 +41,7 @@ func (r *run) full() bool { return r.bytes >= hold.MaxRunBytes || len(r.txs) >= 
 // forward has a transaction reach the peers within a time if the links have room, and after those of its queue
 // that came before it. It never blocks.
 func (f *forwarder) forward(raw []byte, carrier string, within time.Duration) {
-	id := f.bodies.add(raw, unspread)
+	id := f.bodies.addAdmitted(raw, unspread)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.held.add(forwarded{id: id, raw: raw, carrier: carrier})
@@ -94,6 +95,8 @@ func (f *forwarder) measureLag() {
 	f.measured, f.measuredBytes = time.Now(), f.held.bytes
 	head := codec.AppendUints([]byte{clockMessage}, uint64(f.measured.UnixMicro()))
 	for _, to := range f.feeds {
+		// A peer that does not read would be owed one for each time.
+		to.fresh = slices.DeleteFunc(to.fresh, func(t forwarded) bool { return t.note != nil })
 		to.owe(forwarded{note: head})
 	}
 }
