@@ -136,6 +136,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	begin := sync.OnceFunc(func() {
 		tasks.Go(func() { k.lendForEver(ctx) })
 		tasks.Go(func() { k.tidyForEver(ctx) })
+		tasks.Go(func() { k.recheckForEver(ctx) })
 	})
 	var known *registry.Registry
 	for next, erasures := uint64(1), uint64(0); ; {
@@ -188,4 +189,20 @@ func (k *Keeper) own(ctx context.Context, service string, action txn.Action, wan
 func (k *Keeper) record(ctx context.Context, name copyName) (*ledgerv1.DocumentsResponse, error) {
 	res, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{Service: name.service, Id: name.id[:]})
 	return res, failed(failure)
+}
+
+// enrol has the ledger refuse what an older gateway sends for a service, before the store has a document that its app
+// could attach (A2).
+func (k *Keeper) enrol(ctx context.Context, service string) error {
+	if _, known := k.enrolled.Load(service); known {
+		return nil
+	}
+	res, err := k.record(ctx, copyName{service: service})
+	if err == nil && !res.Enrolled {
+		err = failed(k.own(ctx, service, txn.Enrol, 0, nil).Failure)
+	}
+	if err == nil {
+		k.enrolled.Store(service, true)
+	}
+	return err
 }
