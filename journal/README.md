@@ -43,6 +43,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
 - [early-offers](early-offers.md): how a vote makes the block that delivers its call, and why a false offer does no harm.
 - [hung-copies](hung-copies.md): how soon a copy that hangs is missed, and why workers still have three modes.
+- [storms-of-workers](storms-of-workers.md): what an independent tester tried against workers and connectors, and found.
 - [early-verdicts](early-verdicts.md): telling an app the verdict after two blocks.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
@@ -97,6 +98,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [live-nodes](live-nodes.md): changing the list of nodes while they run.
 - [blocks-on-demand](blocks-on-demand.md): a block's interval becomes a budget, and an idle ledger makes none.
 - [pace](pace.md): how often a busy ledger makes a block, and when it makes fewer.
+- [cut-off](cut-off.md): what fills the machine when the load on fast blocks doubles.
 - [idle-cost](idle-cost.md): what a process does while nothing waits.
 - [quiet-memory](quiet-memory.md): what a quiet node holds.
 - [silent-machines](silent-machines.md): judging silence by round trips.
@@ -222,3 +224,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
 - [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
+- [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
