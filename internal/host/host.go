@@ -103,6 +103,9 @@ type Config struct {
 	Sightings sighting.Config
 	// Unstarted, if set, returns the last final state or nil, for peers that ask what it has taken before Start.
 	Unstarted func() State
+	// Decided, if set, returns the state after the last stored block or nil. That block may lack its attestation, which
+	// holds up Start for as long as the ledger is halted. It serves only callers that take nothing on the node's word.
+	Decided func() State
 	// Reads is nil unless some reads are to come from other blocks than the latest.
 	Reads   Reads
 	Stuck   Stuck

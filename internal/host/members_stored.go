@@ -41,17 +41,27 @@ func (s hearingService) exchangeStored(request *memberv1.ExchangeRequest) (*memb
 		return nil, err
 	}
 	response := &memberv1.ExchangeResponse{Ledger: s.config.Ledger}
-	return response, s.readStored(func(view *broker.View) {
+	describe := func(view *broker.View) {
 		if latest := s.chain.latest.Load(); latest != nil {
 			latest.roles.describeMembers(request, response)
 		} else {
 			newRoles(view.Registry(), nil).describeMembers(request, response)
 		}
 		if request.GetRoots() {
-			response.Roots = map[string][]byte{s.config.Ledger: view.Registry().Root.Encode()}
+			response.Roots = s.ownRoot(view)
 		}
 		if len(response.Records) > 0 {
 			nameTheGone(view, request, response)
 		}
-	})
+	}
+	err := s.readStored(describe)
+	// Only the root is told from a block that may lack its attestation. Its reader has the fingerprint.
+	if err != nil && request.GetRoots() {
+		err = s.readUnstarted(s.config.Decided, func(view *broker.View) { response.Roots = s.ownRoot(view) })
+	}
+	return response, err
+}
+
+func (h *Host) ownRoot(view *broker.View) map[string][]byte {
+	return map[string][]byte{h.config.Ledger: view.Registry().Root.Encode()}
 }

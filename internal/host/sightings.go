@@ -90,8 +90,14 @@ func (h *Host) readStored(read func(*broker.View)) (err error) {
 		read(h.config.Broker.View(p.state))
 		return nil
 	}
-	if h.config.Unstarted != nil {
-		if state := h.config.Unstarted(); state != nil {
+	return h.readUnstarted(h.config.Unstarted, read)
+}
+
+// readUnstarted reads the state that an engine lends, if it lends one.
+func (h *Host) readUnstarted(lend func() State, read func(*broker.View)) (err error) {
+	defer h.catchUnreadable(&err)
+	if lend != nil {
+		if state := lend(); state != nil {
 			defer state.Release()
 			read(h.config.Broker.View(state))
 			return nil

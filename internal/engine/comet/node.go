@@ -205,6 +205,7 @@ func (n *node) openHost() (err error) {
 		Bottlenecks:   n.forwarder.bottlenecks.reports,
 		Sightings:     sightings,
 		Current:       n.checkCurrent,
+		Decided:       n.decidedState,
 		FenceObstacle: n.fenceObstacle,
 	})
 	if err != nil {
@@ -217,6 +218,16 @@ func (n *node) openHost() (err error) {
 		pacer: n.plan.pacer, repace: n.core.SetPacer,
 	}
 	return nil
+}
+
+// decidedState is nil until the store has a block.
+func (n *node) decidedState() host.State {
+	state := n.disk.store.Final()
+	if state.Height() == 0 {
+		state.Release()
+		return nil
+	}
+	return state
 }
 
 func (n *node) openCatchup() (err error) {
