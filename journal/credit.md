@@ -33,7 +33,9 @@ Each is one run on four cores of a busy machine, with the load on the same four.
 | The same with twice | 50,479 | 1,768 | 3,100 |
 | Four times, and starved from its first slow block | 45,466 | 1,741 | 3,309 |
 
-It signs three times as much now, since a batch of 10,000 calls takes four blocks with twice. The last rule lost because a sound burst on busy cores makes a slow block too.
+**All rules below the second row are [out again](../experiments/overload/README.md#rules-for-a-floods-onset).** They took a late block for a slow one, whatever its cause. `backpressure` on a crowded machine had 1,138 calls refused as an overload.
+In the model, a pause as a load begins does the same: the pace from before makes any queue look like a surge. A sound burst must be refused nothing, and `flood-short` missed its target with them too.
+The figures for `flood-short` and `trade-small` under [Misses](#misses) were taken with these rules, and have not been taken again.
 
 | `surge` | Expired or stalled | Outcomes a second in the flood |
 |---|---|---|

@@ -83,8 +83,6 @@ type admission struct {
 	// ledger is the flow of the held operations, and peers has that of the calls to each other ledger.
 	ledger flow
 	peers  map[string]*peerFlow
-	// starved is when the ledger was last known to be overloaded for want of CPU.
-	starved time.Time
 	// refusals spares a flood the making of one for each call. It lasts for a block.
 	refusals map[*flow]*ferryv1.Failure
 	full     *ferryv1.Failure
@@ -179,15 +177,11 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, now time.Time) (refusal 
 	if limit := a.ledger.refuses(request{service: t.service, lags: a.lags(t, now)}, now, a.limits); limit > 0 {
 		return a.refusal(&a.ledger, limit)
 	}
-	call := request{service: t.service, timeout: cmp.Or(op.Timeout, txn.DefaultTimeout), starved: a.isStarved(now)}
+	call := request{service: t.service, timeout: cmp.Or(op.Timeout, txn.DefaultTimeout)}
 	for to := range op.Callees {
 		w := a.wayTo(to)
 		if limit := w.peer.refuses(call, now, a.limits); limit > 0 {
 			refusal = a.refusal(&w.peer.flow, limit, to.Ledger)
-			// The ledger would be starved again without this limit. But a silent peer's must end when the rest do.
-			if call.starved && !w.peer.isSilent(w.peer.moved, now) {
-				a.starved = now
-			}
 		} else if w.callee == nil {
 			continue
 		} else if limit := w.callee.refuses(call, now, a.limits); limit > 0 {
@@ -245,28 +239,18 @@ func (a *admission) release(t *ticket, r *Reply) {
 
 // surplus counts the held operations that came before the ledger was known to be overloaded, and would wait too long.
 func (a *admission) surplus(now time.Time) int {
-	limit, unwanted := a.ledger.limit(now), 0
-	if a.isStarved(now) {
-		for _, peer := range a.peers {
-			unwanted += min(peer.unsaved, max(0, peer.open-peer.sparing(a.limits)*5/4))
-		}
-	}
+	limit := a.ledger.limit(now)
 	if limit == 0 {
-		return unwanted
+		return 0
 	}
-	return max(unwanted, a.ledger.open-limit*5/4)
+	return a.ledger.open - limit*5/4
 }
-
-func (a *admission) isStarved(now time.Time) bool { return now.Sub(a.starved) < a.limits.longWait() }
 
 // observe learns from a block, which gives this reading of the ledger's own flow.
 func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) error {
 	clear(a.refusals)
 	if own.passed > 0 {
 		a.ledger.read(now, own, a.limits)
-	}
-	if own.slow && a.ledger.limit(now) > 0 && now.Sub(a.ledger.refused) < a.ledger.stay {
-		a.starved = now
 	}
 	for notice, err := range event.Notices(block.Notices) {
 		if err != nil {

@@ -92,9 +92,9 @@ func (b *backlog) has(t ticket) bool {
 	return token != nil && token.party.byUsage[t.service] != nil
 }
 
-// pull appends operations, in turn, until they weigh room, there are most, or none is left.
-func (b *backlog) pull(pulled line, room, most, quantum int) line {
-	for room > 0 && len(pulled.ops) < most && b.weight > 0 {
+// pull appends operations, in turn, until they weigh room or none is left.
+func (b *backlog) pull(pulled line, room, quantum int) line {
+	for room > 0 && b.weight > 0 {
 		token := b.tokens.current(quantum)
 		service := token.party.current(quantum)
 		l := &service.party

@@ -269,8 +269,6 @@ type request struct {
 	service *Usage
 	timeout time.Duration
 	lags    bool
-	// starved says that the gateway's own ledger is short of CPU.
-	starved bool
 }
 
 // refuses counts a call, and returns the limit that it is beyond, or zero.
@@ -283,9 +281,6 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 		inTime = f.inTime(call.timeout, now, limits)
 	}
 	limit = lower(jam, inTime)
-	if call.starved {
-		limit = lower(limit, f.sparing(limits))
-	}
 	if !f.queued && jam == 0 && (limit == 0 || f.open < limit/2) {
 		return 0
 	}
@@ -307,15 +302,6 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 		f.hurried = now
 	}
 	return limit
-}
-
-// sparing is the most calls that a starved ledger has open. It saves a call far sooner than it can end one, and would
-// otherwise spend on new calls the CPU that their receipts need.
-func (f *flow) sparing(limits Limits) int {
-	if f.heard.IsZero() {
-		return math.MaxInt32
-	}
-	return max(2*fewCalls, f.pace.passing(f.trip+limits.longWait()))
 }
 
 // lower takes two limits, of which zero is none.

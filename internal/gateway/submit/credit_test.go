@@ -83,46 +83,6 @@ func TestCallsWithLongTimeoutsAreSavedThroughAnOutageWhateverTheGrantP5(t *testi
 	}
 }
 
-// Its blocks would save far more than the peer ends, and the peer is too slow to say so.
-func TestAStarvedLedgerSavesLittleMoreThanItsPeersEndR30(t *testing.T) {
-	m := newModel(t)
-	m.run(10, capacity/10)
-	m.blockRoom, m.peerRoom, m.slow = capacity, 0, true
-	m.run(1, 20*capacity)
-	if surplus := m.surplus(m.now); surplus < len(m.held) {
-		t.Errorf("it would shed %d of the %d calls that it holds", surplus, len(m.held))
-	}
-	for _, call := range m.held {
-		m.release(&call.ticket, &Reply{})
-	}
-	m.held = nil
-	if m.run(4, 20*capacity); len(m.sent) > 2*capacity {
-		t.Errorf("%d calls were saved, and none has ended", len(m.sent))
-	}
-}
-
-func TestALedgerIsGivenAFewTimesWhatItHasShownThatItTakes(t *testing.T) {
-	q, now := queue{limits: LimitsFor(1<<20, 1<<30, time.Second, 0)}, time.Now()
-	q.window = newWindow(q.limits)
-	box, services := NewMailbox(new(Usage)), [8]Usage{}
-	for block, want := range []int{firstReach, reachGrowth * firstReach} {
-		signed := 0
-		for range 100 {
-			for i := range 200 {
-				q.holding.add(&sends("flood", 1, 0)[0].Op, ticket{box: box, service: &services[i%8], weight: 1 << 10})
-			}
-			taken := q.take(aim{signed: now, cut: now}, nil)
-			q.window.add(signedBatch{weight: taken.weight(), ops: len(taken.ops), aim: aim{signed: now}})
-			signed, q.due = signed+len(taken.ops), now
-		}
-		if signed < want || signed > want*3/2 {
-			t.Fatalf("it signed %d calls for block %d, want about %d", signed, block, want)
-		}
-		now = now.Add(time.Second)
-		q.window.ran(uint64(100*block+101), now, true)
-	}
-}
-
 func TestOneHighGrantDoesNotLetAFloodInR30(t *testing.T) {
 	m := granting(t, 10*time.Second)
 	m.run(10, 5*capacity)

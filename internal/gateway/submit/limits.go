@@ -121,9 +121,6 @@ const (
 	growthParts = 8
 	// onsetBlocks is about a round trip: the time until a flood's receipts show how much of a block is left for it.
 	onsetBlocks = 4
-	// A ledger is given firstReach operations at once, or reachGrowth times what a block has run within reachMemory.
-	firstReach, reachGrowth = 1024, 3
-	reachMemory             = time.Minute
 	// While there is a backlog, the gateway asks what the ledger has run so many times in an interval.
 	pollsPerBlock = 10
 )

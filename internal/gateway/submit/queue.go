@@ -49,12 +49,11 @@ func (q *queue) take(now aim, spare []txn.Op) line {
 		taken, q.holding, q.bytes = q.holding, taken, 0
 	}
 	room, passing := q.window.room(now, backlogged)
-	reach := q.window.reach(now.signed)
-	if !backlogged && taken.weight() <= room && len(taken.ops) <= reach {
+	if !backlogged && taken.weight() <= room {
 		return taken
 	}
-	taken = q.backlog.push(taken, min(passing, (reach+firstReach/passerParts)*q.limits.stepBytes()))
-	return q.backlog.pull(taken, room-taken.weight(), reach, turnSteps*q.limits.stepBytes())
+	taken = q.backlog.push(taken, passing)
+	return q.backlog.pull(taken, room-taken.weight(), turnSteps*q.limits.stepBytes())
 }
 
 // learnPlan takes the plan in the ledger's reply to a submission, which may shorten the present hold.

@@ -92,7 +92,7 @@ func (s *Submitter) sign() int {
 			s.session.progress, s.session.missed = time.Now(), 0
 		}
 		s.session.open = append(s.session.open, batch{raw, tickets[:count], now})
-		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), count, now})
+		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), now})
 		s.metrics.batches.Inc()
 		ops, tickets = ops[count:], tickets[count:]
 	}

@@ -67,8 +67,8 @@ type Submitter struct {
 	blockTimeMs int64
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
-	// settled is when the last block came, and strained when one of some size last took much of the ledger's time.
-	settled, strained time.Time
+	// strained is when a block of some size last took much of the ledger's time.
+	strained time.Time
 	// polling is when Run wants to be woken in any case, or zero.
 	polling time.Time
 }
@@ -263,13 +263,11 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.queue.window.busy = time.Duration(block.BusyUs) * time.Microsecond
 	s.queue.learnLead(first, last)
 	own := reading{waiting: s.waiting(now), passed: answered}
-	if s.isStrained() && block.Steps >= tellingSteps {
-		s.strained, own.slow = now, true
+	if s.isStrained() && (block.Steps >= tellingSteps || answered >= tellingSteps) {
+		// Only the block's own work shows what the ledger can do. Its lateness may be a pause, or a crowded machine's.
+		utmost := throughput{max(float64(block.Steps)/sourceSteps, float64(answered)), s.queue.window.busy.Seconds()}
+		s.strained, own.slow = now, s.admission.ledger.open > utmost.passing(s.cfg.Limits.longWait())
 	}
-	// A ledger whose machine is short of CPU loses most of its time between its blocks.
-	took := min(now.Sub(s.settled), now.Sub(first.signed)-s.cfg.Limits.Finality)
-	own.slow = own.slow || answered >= tellingSteps && took > s.cfg.Limits.Interval+shortWait
-	s.settled = now
 	if err := s.admission.observe(block, own, now); err != nil {
 		return err
 	}

@@ -24,17 +24,15 @@ type window struct {
 	lastTaken, takenBefore int
 	// lastPassedOver says that it left a batch that had come in good time.
 	lastPassedOver bool
-	// waiting are the batches that no block has run, from sequence first on. weight, bytes and ops are theirs.
-	waiting            []signedBatch
-	first              uint64
-	weight, bytes, ops int
-	// shown is the most operations that a recent block has run, as of lastRan. A late block counts for less.
-	shown float64
+	// waiting are the batches that no block has run, from sequence first on. weight and bytes are theirs.
+	waiting       []signedBatch
+	first         uint64
+	weight, bytes int
 }
 
 // signedBatch is what the window remembers of a batch.
 type signedBatch struct {
-	weight, bytes, ops int
+	weight, bytes int
 	aim
 }
 
@@ -51,7 +49,11 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	// An overdue ledger may have paused, or be overloaded, which only its next blocks can show. Until then calls
 	// stay unsigned, so that they can still be refused.
 	if len(w.waiting) > 0 && now.signed.Sub(w.waiting[0].signed) > w.patience {
-		size = min(size, max(w.least, overdueBlocks*max(w.lastTaken, w.takenBefore)))
+		blocks := overdueBlocks
+		if w.busy > w.patience { // Its work alone makes it overdue, so it needs no room to double.
+			blocks = mempoolBlocks
+		}
+		size = min(size, max(w.least, blocks*max(w.lastTaken, w.takenBefore)))
 		extra = min(extra, w.lastTaken/2)
 	}
 	// While there is a backlog the window opens gradually, until a quarter of the interval before the cut, so that a
@@ -63,30 +65,16 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	return int(float64(size)*open) - w.weight, size + extra - w.weight
 }
 
-// reach is how many more operations may be signed. A block's capacity says little of what its machines carry, and a
-// flood that is signed cannot be refused. So a ledger is given only a few times what it has shown that it takes.
-func (w *window) reach(now time.Time) int {
-	if len(w.waiting) > 0 {
-		now = w.waiting[0].signed // A ledger that is at work forgets nothing.
-	}
-	return max(firstReach, int(reachGrowth*w.stillShown(now))) - w.ops
-}
-
-func (w *window) stillShown(now time.Time) float64 {
-	return w.shown * fading(max(now.Sub(w.lastRan), 0), reachMemory)
-}
-
 func (w *window) add(o signedBatch) {
-	w.waiting, w.weight, w.bytes, w.ops = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes, w.ops+o.ops
+	w.waiting, w.weight, w.bytes = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes
 }
 
 // ran notes that blocks have run the batches before a sequence, and fits the window to what they took.
 func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
-	taken, before := 0, w.ops
-	late := len(w.waiting) > 0 && now.Sub(w.waiting[0].signed) > w.interval+shortWait
+	taken := 0
 	for ; w.first < sequence && len(w.waiting) > 0; w.first++ {
 		o := w.waiting[0]
-		w.waiting, w.bytes, w.ops, taken = w.waiting[1:], w.bytes-o.bytes, w.ops-o.ops, taken+o.weight
+		w.waiting, w.bytes, taken = w.waiting[1:], w.bytes-o.bytes, taken+o.weight
 	}
 	w.weight -= taken
 	if taken == 0 {
@@ -98,11 +86,7 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
 	if backlog && !w.lastRan.IsZero() && behindPlan {
 		blocks = mempoolBlocks
 	}
-	shown := float64(before - w.ops)
-	if late {
-		shown = shown * mempoolBlocks / reachGrowth
-	}
-	w.shown, w.lastRan = max(w.stillShown(now), shown), now
+	w.lastRan = now
 	size := w.size * 3 / 2
 	if backlog {
 		// Calls that get more than half of a block leave the less for a later one, when their receipts come.

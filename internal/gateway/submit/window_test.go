@@ -36,6 +36,8 @@ type slotLedger struct {
 	gaveWay  bool
 	// crowded has the room of the blocks that other work nearly fills.
 	crowded map[int]int
+	// paused has the slots in which there is no block.
+	paused map[int]bool
 
 	start time.Time
 	mu    sync.Mutex
@@ -155,6 +157,9 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 	}()
 	for height := 1; height <= learning+measured; height++ {
 		time.Sleep(time.Duration(height)*time.Second - time.Since(l.start))
+		if l.paused[height] {
+			continue
+		}
 		if l.block(height, s); height == learning {
 			l.lateAtFirst, l.late = l.late, map[string][]int{}
 		}
@@ -297,7 +302,7 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 	push(many, "small", 1000, 1)
 	push(many, "large", 1000, 10)
 	push(one, "alone", 1000, 1)
-	pulled := b.pull(line{}, 800, 1<<30, 4)
+	pulled := b.pull(line{}, 800, 4)
 	ops, tickets := pulled.ops, pulled.tickets
 	got, next := map[string]int{}, map[string]uint64{}
 	for i, op := range ops {
@@ -311,7 +316,7 @@ func TestTheBacklogTakesTokensAndServicesInTurnR9(t *testing.T) {
 			t.Errorf("%s had %d of 800, want %d", service, got[service], want)
 		}
 	}
-	if rest := b.pull(line{}, 1<<30, 1<<30, 4).ops; len(ops)+len(rest) != 3000 || b.weight != 0 ||
+	if rest := b.pull(line{}, 1<<30, 4).ops; len(ops)+len(rest) != 3000 || b.weight != 0 ||
 		len(b.tokens.byUsage) != 0 {
 		t.Errorf("%d and %d operations came out, and %+v is left", len(ops), len(rest), b)
 	}
