@@ -148,9 +148,9 @@ type Request struct {
 	// Legs, in place of To, Lane and Payload, make the call a deal with two to eight other ledgers.
 	Legs []Leg
 	// Terms, of up to 1 KiB, say what a deal is about, and every leg sees them. All its ledgers need rules 7.
-	Terms []byte
+	Terms []byte `json:",omitempty"`
 	// Attachments are up to 16 documents. Both ledgers need rules 7.
-	Attachments []Attachment
+	Attachments []Attachment `json:",omitempty"`
 }
 
 // Call is a request with its place on a pair.
@@ -162,7 +162,7 @@ type Call struct {
 	// Payload is a copy, valid until the handler returns.
 	Payload []byte
 	// Decoded is, in Execute, what Contract.Decode made of the payload. No other run is given the same value.
-	Decoded  any
+	Decoded  any `json:"-"`
 	Deadline time.Time
 	// Waited is, in Execute, the block time since the call was first answered with ErrNotReady.
 	Waited time.Duration
@@ -171,7 +171,7 @@ type Call struct {
 	// Deal is set for a deal, whose Pair and Index are its first leg's on the source.
 	Deal *Deal
 	// Attachments are whole and checked in this member's store before any handler sees them.
-	Attachments []Attachment
+	Attachments []Attachment `json:",omitempty"`
 }
 
 // Outcome is the destination's verdict, proven to the source.
@@ -188,7 +188,7 @@ type Outcome struct {
 	// Agreed says that a destination is gone for good, and that the outcome rests on a settlement between the admins.
 	Agreed bool
 	// Attachments are the result's. They may still be on their way.
-	Attachments []Attachment
+	Attachments []Attachment `json:",omitempty"`
 }
 
 // Reason is a verdict: Executed, or a cause of rollback.

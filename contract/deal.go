@@ -7,7 +7,7 @@ type Leg struct {
 	// Payload is read by this leg's ledger alone.
 	Payload []byte
 	// Attachments go to that ledger alone too.
-	Attachments []Attachment
+	Attachments []Attachment `json:",omitempty"`
 }
 
 // Deal is a call to several ledgers, all of which commit or none.
@@ -17,5 +17,5 @@ type Deal struct {
 	// Legs have their payloads only in Propose.
 	Legs []Leg
 	// Terms are a copy of what every leg sees, or nil. The deal commits only if all prepared on these very bytes.
-	Terms []byte
+	Terms []byte `json:",omitempty"`
 }

@@ -22,7 +22,7 @@ type Completion struct {
 	// Result goes to the caller: the result, or the reason for refusing.
 	Result []byte
 	// Attachments go with the result of a call that is executed, and is no leg.
-	Attachments []Attachment
+	Attachments []Attachment `json:",omitempty"`
 }
 
 // Invocation is an app's request to a contract on its own ledger.
