@@ -219,3 +219,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
 - [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
+- [instant](instant.md): the target's 300 members on separate hosts.
