@@ -33,7 +33,7 @@ func plant(t *testing.T, file, sound, broken string) (binary string) {
 
 // R5, W4. Such a broker answers sooner than a sound one, so only the checker can tell.
 func TestABrokerThatStallsEveryWorkersCallFailsTheRun(t *testing.T) {
-	binary := plant(t, "broker/worker.go", "!m.voted:\n\t\treturn ruling{hold: ferryv1.Hold_HOLD_WORKER}",
+	binary := plant(t, "broker/worker.go", "!m.voted:\n\t\treturn awaitVote(call)",
 		"!m.voted:\n\t\treturn ruling{hold: ferryv1.Hold_HOLD_UNSPECIFIED, reason: contract.Stalled}")
 	file := filepath.Join(t.TempDir(), "planted.toml")
 	if err := os.WriteFile(file, []byte(`name = "planted"
