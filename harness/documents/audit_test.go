@@ -204,7 +204,7 @@ func (a *audit) check(f *filing) {
 func TestDocumentsKeepTheirPromisesWhileProcessesFailUnderLoad(t *testing.T) {
 	t.Parallel()
 	a := &audit{decided: map[string]ferryv1.Verdict{}, keys: map[string]string{}}
-	a.world = start(t, func(port, customs *netfile.LedgerPlan) {
+	a.world = start(t, func(port, customs *member) {
 		port.Engine, port.BlockMS, customs.Engine, customs.BlockMS = netfile.Comet, 100, netfile.Comet, 100
 	}, testnet.Ledger("bank"))
 	a.OK("admin", "service", "set", "customs/desk", "--stall-limit", "5m")

@@ -30,7 +30,7 @@ func (w *world) parts(ledger string) []string {
 
 func TestA3ATransferGoesOnThroughTheLossOfEachProcessOnItsPath(t *testing.T) {
 	t.Parallel()
-	w := start(t, func(port, _ *netfile.LedgerPlan) { port.Engine, port.BlockMS = netfile.Comet, 100 })
+	w := start(t, func(port, _ *member) { port.Engine, port.BlockMS = netfile.Comet, 100 })
 	content := random(200 * mib)
 	killed, least := sync.OnceFunc(func() { w.Process("port.gateway0").Kill() }), int64(len(content))
 	reached := false
@@ -84,7 +84,7 @@ func TestA3DamagedBytesAreNeverServedOrTaken(t *testing.T) {
 func TestA3AMemberWithNoStoreSaysSo(t *testing.T) {
 	t.Parallel()
 	absent := filepath.Join(t.TempDir(), "unmounted")
-	w := start(t, func(_, customs *netfile.LedgerPlan) { customs.Documents = absent })
+	w := start(t, func(_, customs *member) { customs.Documents = absent })
 	saved, err := w.port.Send(w.Ctx,
 		client.Call{From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, random(10))})
 	w.Must(err)
@@ -103,7 +103,7 @@ func TestA5AnErasureReachesABucketsOldVersions(t *testing.T) {
 	if err := s3.EnableVersioning(t.Context(), miniotest.Bucket); err != nil {
 		t.Fatal(err)
 	}
-	w := start(t, func(port, customs *netfile.LedgerPlan) { port.Documents, customs.Documents = bucket, bucket })
+	w := start(t, func(port, customs *member) { port.Documents, customs.Documents = bucket, bucket })
 	content, kept := random(2*mib+100), random(100)
 	id, other := w.send("k", content), w.send("other", kept)
 	w.expectContent(w.customs, id, content)
@@ -137,7 +137,7 @@ func (w *world) replace(dir, with string) {
 
 func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	t.Parallel()
-	w := start(t, func(_, customs *netfile.LedgerPlan) { customs.Engine, customs.BlockMS = netfile.Comet, 100 })
+	w := start(t, func(_, customs *member) { customs.Engine, customs.BlockMS = netfile.Comet, 100 })
 	content := random(mib + 1)
 	id := w.send("k", content)
 	store, ledger := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "ledger")
@@ -239,7 +239,7 @@ func TestA3AFullStoreRefusesUploadsAndHoldsUpOnlyCallsWithDocuments(t *testing.T
 	t.Parallel()
 	full := httptest.NewServer(http.HandlerFunc(fullBucket))
 	t.Cleanup(full.Close)
-	w := start(t, func(port, _ *netfile.LedgerPlan) { port.Documents = full.URL + "/documents" })
+	w := start(t, func(port, _ *member) { port.Documents = full.URL + "/documents" })
 	curl{world: w}.expect(http.StatusInsufficientStorage, "PUT", "/documents?service=echo", random(100))
 	w.Expect("call customs/echo port/echo --key k --detach --attach "+w.file("bill", random(100)), 0, "saved")
 	w.Eventually("trace k", "for its document", "no space")

@@ -38,12 +38,23 @@ func plan(name string) netfile.LedgerPlan {
 	return l
 }
 
-func start(t testing.TB, change func(port, customs *netfile.LedgerPlan), others ...netfile.LedgerPlan) *world {
-	port, customs := plan("port"), plan("customs")
+// A member is a ledger's plan, and the store that its gateways are given, if any.
+type member struct {
+	netfile.LedgerPlan
+	Documents string
+}
+
+func start(t testing.TB, change func(port, customs *member), others ...netfile.LedgerPlan) *world {
+	members := map[string]*member{"port": {LedgerPlan: plan("port")}, "customs": {LedgerPlan: plan("customs")}}
 	if change != nil {
-		change(&port, &customs)
+		change(members["port"], members["customs"])
 	}
-	n := testnet.Start(t, append(others, port, customs)...)
+	n := testnet.StartWith(t, func(p netfile.Process) []string {
+		if p.Role != netfile.RoleGateway || members[p.Ledger.Name] == nil || members[p.Ledger.Name].Documents == "" {
+			return nil
+		}
+		return []string{"--documents", members[p.Ledger.Name].Documents}
+	}, append(others, members["port"].LedgerPlan, members["customs"].LedgerPlan)...)
 	return &world{n, n.Client("port"), n.Client("customs")}
 }
 

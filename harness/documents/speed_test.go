@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/miniotest"
 	"tidewater.example/ferry/internal/wire/limit"
 )
@@ -44,7 +43,7 @@ func (w *world) peaks() map[string]float64 {
 func BenchmarkLargest(b *testing.B) {
 	for _, store := range []string{"directory", "bucket"} {
 		b.Run(store, func(b *testing.B) {
-			w := start(b, func(port, customs *netfile.LedgerPlan) {
+			w := start(b, func(port, customs *member) {
 				if store == "bucket" {
 					port.Documents, _ = miniotest.Start(b, b.TempDir(), bucketUser, bucketPassword)
 					customs.Documents = port.Documents

@@ -36,7 +36,7 @@ func (k *Keeper) serviceOf(ctx context.Context, name string) (string, error) {
 }
 
 func (k *Keeper) noStore() string {
-	return "ledger " + k.Ledger + " has no store for documents: its operator sets `documents` in the network file"
+	return "ledger " + k.Ledger + " has no store for documents: its operator gives its gateways --documents"
 }
 
 func (k *Keeper) nameOf(ctx context.Context, service, id string) (name copyName, err error) {

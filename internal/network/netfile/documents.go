@@ -11,11 +11,8 @@ import (
 
 // checkDocuments refuses a bucket that is not well written, or that the archive uses. The archive's must keep every
 // version, and this one must let them be destroyed.
-func (l *Ledger) checkDocuments() error {
-	if !strings.Contains(l.Documents, "://") {
-		return nil
-	}
-	own, err := parseBucket(l.Documents)
+func (l *Ledger) checkDocuments(bucket string) error {
+	own, err := parseBucket(bucket)
 	if err != nil {
 		return err
 	}
@@ -28,20 +25,21 @@ func (l *Ledger) checkDocuments() error {
 	return nil
 }
 
-// DocumentStore returns where a ledger's gateways keep documents, and the ledger's folder there. A ledger that names no
-// place has none, unless it is only tried out on loopback. Its folder is then beside the network file.
-func (l Layout) DocumentStore(ledger *Ledger) (location, folder string) {
+// DocumentStore returns where a gateway that was given a place keeps documents, and its ledger's folder there. With no
+// place it has none, unless the ledger is only tried out on loopback. Its folder is then beside the network file. That
+// file does not name the place, since apps of the last release refuse a field that they do not know.
+func (l Layout) DocumentStore(ledger *Ledger, place string) (location, folder string, _ error) {
 	elsewhere := func(node Node) bool {
 		host, _, _ := net.SplitHostPort(node.Address)
 		return host != "localhost" && !net.ParseIP(host).IsLoopback()
 	}
 	switch {
-	case strings.Contains(ledger.Documents, "://") || filepath.IsAbs(ledger.Documents):
-		return ledger.Documents, ledger.Name
-	case ledger.Documents != "":
-		return filepath.Join(filepath.Dir(l.File), ledger.Documents), ledger.Name
+	case strings.Contains(place, "://"):
+		return place, ledger.Name, ledger.checkDocuments(place)
+	case place != "":
+		return place, ledger.Name, nil
 	case slices.ContainsFunc(ledger.Nodes, elsewhere):
-		return "", ""
+		return "", "", nil
 	}
-	return filepath.Dir(l.File), path.Join("documents", ledger.Name)
+	return filepath.Dir(l.File), path.Join("documents", ledger.Name), nil
 }

@@ -114,7 +114,7 @@ func (n *Network) Share(layout Layout) *Network {
 		}
 		l.Validators = l.LatestValidators()
 		l.Joined, l.Rotations, l.FormerGateways, l.Services, l.Tokens = 0, nil, nil, nil, nil
-		l.Archive, l.ArchiveVersioned, l.OffSite, l.Sites, l.Documents = "", false, false, nil, ""
+		l.Archive, l.ArchiveVersioned, l.OffSite, l.Sites = "", false, false, nil
 		l.Gateways = slices.Clone(l.Gateways)
 		for i := range l.Gateways {
 			l.Gateways[i].Joined = 0
@@ -137,7 +137,7 @@ func (n *Network) Share(layout Layout) *Network {
 
 func sameLedger(a, b Ledger) bool {
 	a.Joined, a.Archive, a.ArchiveVersioned, a.OffSite = b.Joined, b.Archive, b.ArchiveVersioned, b.OffSite
-	a.Sites, a.Documents = b.Sites, b.Documents
+	a.Sites = b.Sites
 	first, firstErr := toml.Marshal(a)
 	second, secondErr := toml.Marshal(b)
 	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)

@@ -78,7 +78,7 @@ func (n *Network) Part(name string) *Network {
 		for i := range l.Nodes {
 			l.Nodes[i].Chain = nil
 		}
-		l.Archive, l.OffSite, l.Sites, l.Documents = "", false, nil, ""
+		l.Archive, l.OffSite, l.Sites = "", false, nil
 		for _, gateway := range found.Gateways {
 			gateway.Joined = 0
 			if member.Owns(name, gateway.Name) {

@@ -56,8 +56,6 @@ type Ledger struct {
 	KeyWindowS int64 `toml:"key_window_s,omitempty"`
 	// Archive is the directory or the URL of the bucket to which old blocks move. If empty, they stay on the nodes.
 	Archive string `toml:"archive,omitempty"`
-	// Documents is the directory, or the URL of the bucket, in which the gateways keep documents.
-	Documents string `toml:"documents,omitempty"`
 	// ArchiveVersioned says that the archive keeps whatever a node overwrites or deletes. Only then do nodes delete
 	// their own copies.
 	ArchiveVersioned bool `toml:"archive_versioned,omitempty"`

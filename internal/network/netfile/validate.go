@@ -100,9 +100,6 @@ func (c *checker) blocks(at string, l *Ledger) bool {
 	before := len(c.mistakes)
 	c.engine(at, l)
 	c.add(at+"off_site", l.checkOffSite())
-	if err := l.checkDocuments(); err != nil {
-		c.addf(at+"documents", "%v", err)
-	}
 	if _, err := l.ArchiveURL(); err != nil {
 		c.addf(at+"archive", "%v", err)
 	}

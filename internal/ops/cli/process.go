@@ -37,6 +37,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 		"serve it at the gateway's own host too, where clients then cannot trust the gateway's own certificate")
 	cmd.Flags().StringSliceVar(&config.Origins, "allow-origin", nil,
 		"let pages from these `origins` call the gateway, such as https://app.example.com")
+	cmd.Flags().StringVar(&config.Documents, "documents", os.Getenv("FERRY_DOCUMENTS"),
+		"keep documents in this `bucket` or directory, as the ledger's other gateways do; also set by $FERRY_DOCUMENTS")
 	cmd.MarkFlagsRequiredTogether("certificate", "certificate-key")
 	return cmd
 }

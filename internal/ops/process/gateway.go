@@ -31,13 +31,14 @@ func runGateway(ctx context.Context, p *process) error {
 		limits = p.Repaced.Limits
 	}
 	var documents blob.Store
-	if location, folder := p.Layout.DocumentStore(l); location != "" {
-		var err error
-		if documents, err = blob.Open(location, folder); err != nil {
-			return hint.Next(err, "check `documents` in the network file, and see docs/documents.md")
-		}
+	location, folder, err := p.Layout.DocumentStore(l, p.Documents)
+	if err == nil && location != "" {
+		documents, err = blob.Open(location, folder)
 	}
-	err := gateway.Run(ctx, gateway.Config{
+	if err != nil {
+		return hint.Next(err, "check --documents, and see docs/documents.md")
+	}
+	err = gateway.Run(ctx, gateway.Config{
 		Network: p.Network.Name, Ledger: l.Name,
 		Nodes:      ofNodes(p, func(place netfile.Process) []ledger.Node { return ledger.NodesOf(place.Ledger) }),
 		Validators: light.OriginOf(p.Network.Name, l).KeptIn(p.Layout),

@@ -55,6 +55,8 @@ type Config struct {
 	// ConsensusListen and AllowFaults are for a CometBFT node, as in its engine's Config.
 	ConsensusListen string
 	AllowFaults     bool
+	// Documents is the directory, or the URL of the bucket, in which a gateway keeps documents.
+	Documents string
 	// CertificateFile, CertificateKeyFile, PreferCertificate and Origins are for a gateway, as in its Config.
 	CertificateFile, CertificateKeyFile string
 	PreferCertificate                   bool

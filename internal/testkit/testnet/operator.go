@@ -67,6 +67,8 @@ type Operator struct {
 	Binary string
 	// OwnMemory has the nodes that Start runs remember apart from other tests' nodes, which may have the same keys.
 	OwnMemory bool
+	// Flags, if set, gives further ones for each process that Start runs.
+	Flags     func(netfile.Process) []string
 	keepPorts sync.Once
 }
 
@@ -211,12 +213,16 @@ func (o *Operator) Network() *netfile.Network {
 func (o *Operator) Start(only ...string) {
 	o.Helper()
 	o.keepPorts.Do(func() { KeepPorts(o.TB, o.Network()) })
-	specs := launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
+	processes := slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
 		_, err := os.Stat(o.Layout.ProcessKey(p.Name))
 		old := o.Group.Process(p.Name)
 		return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
-	}))
+	})
+	specs := launch.Specs(o.Layout, processes)
 	for i := range specs {
+		if o.Flags != nil {
+			specs[i].Args = append(specs[i].Args, o.Flags(processes[i])...)
+		}
 		if o.Group.Process(specs[i].Name) == nil {
 			turn.Add(o.TB, 1)
 		}

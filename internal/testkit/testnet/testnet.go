@@ -49,6 +49,12 @@ type Net struct {
 // Start runs the ledgers with their gateways and one relay until the test ends.
 func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	t.Helper()
+	return StartWith(t, nil, ledgers...)
+}
+
+// StartWith is Start with an Operator's Flags.
+func StartWith(t testing.TB, flags func(netfile.Process) []string, ledgers ...netfile.LedgerPlan) *Net {
+	t.Helper()
 	processes := 1
 	for _, l := range ledgers {
 		if processes += 1 + max(l.GatewayCount, 1); l.Engine == netfile.Comet {
@@ -58,6 +64,7 @@ func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	turn.Wait(t, max(processes, usualProcesses))
 	ctx, cancel := context.WithTimeout(context.Background(), lifetime)
 	n := &Net{Operator: New(t), Ctx: ctx}
+	n.Flags = flags
 	t.Cleanup(cancel)
 	t.Cleanup(n.LogOnFailure)
 	var err error
