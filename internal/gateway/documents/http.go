@@ -33,9 +33,9 @@ func WithPlainHTTP(services *connect.Server, next http.Handler) http.Handler {
 	} {
 		routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // The parameter would be dropped unseen.
-				front.WriteError(w, 0, cause.InvalidError("the query is not URL-encoded: %.100v", err))
+				refuse(w, r, cause.InvalidError("the query is not URL-encoded: %.100v", err))
 			} else if err := serve(plain{services, w, r}); err != nil {
-				front.WriteError(w, statuses[cause.Of(err).GetCause()], err)
+				refuse(w, r, err)
 			}
 		})
 	}
@@ -46,6 +46,20 @@ func WithPlainHTTP(services *connect.Server, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+// lingerFor is how long a client of HTTP/1 may go on sending a body that is refused.
+const lingerFor = 2 * time.Second
+
+// refuse gives such a client time to read why. A connection that closes with bytes unread is reset, and that discards
+// the answer.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	control := http.NewResponseController(w)
+	lingers := r.ProtoMajor == 1 && r.ContentLength != 0 && control.EnableFullDuplex() == nil
+	front.WriteError(w, statuses[cause.Of(err).GetCause()], err)
+	if lingers && control.Flush() == nil && control.SetReadDeadline(time.Now().Add(lingerFor)) == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 // statuses has those that differ from Connect's.
