@@ -45,14 +45,15 @@ func newBodies(maxBytes int) *bodies {
 	return &bodies{maxBytes: maxBytes, held: map[hash]body{}, ids: map[*byte]hash{}, wants: map[*want]bool{}}
 }
 
-func (b *bodies) add(raw []byte, position uint64) { b.addWithin(raw, position, b.maxBytes) }
+func (b *bodies) add(raw []byte, position uint64) { b.addWithin(raw, position, 1) }
 
 // addAdmitted is for one that the mempool has taken. Those have as much room again, which no peer's junk can fill.
 func (b *bodies) addAdmitted(raw []byte, position uint64) hash {
-	return b.addWithin(raw, position, 2*b.maxBytes)
+	return b.addWithin(raw, position, 2)
 }
 
-func (b *bodies) addWithin(raw []byte, position uint64, maxBytes int) hash {
+// addWithin keeps a body if all of them then take no more than so many times maxBytes.
+func (b *bodies) addWithin(raw []byte, position uint64, times int) hash {
 	id := sha256.Sum256(raw)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -61,7 +62,7 @@ func (b *bodies) addWithin(raw []byte, position uint64, maxBytes int) hash {
 	}
 	if held, known := b.held[id]; known && held.position == unspread && position == 0 {
 		b.held[id] = body{held.raw, b.height, 0}
-	} else if !known && b.bytes+len(raw)+len(b.held)*heldBytes <= maxBytes {
+	} else if !known && b.bytes+len(raw)+len(b.held)*heldBytes <= times*b.maxBytes {
 		b.held[id], b.bytes = body{raw, b.height, position}, b.bytes+len(raw)
 		b.ids[firstByte(raw)] = id
 	}
