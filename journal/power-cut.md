@@ -10,9 +10,10 @@ A [fenced](gates.md) ledger waits for no member, but each of its nodes still ask
 | Option | Verdict |
 |---|---|
 | Ask only the keepers | No. A bucket may go back with the disks, and a keeper may have been away. |
-| **Each node asks its share of a member's nodes, as at a start that is not cold, and all its keepers' nodes** | Built. A member is asked a quarter as often, and a node reaches four times as many members in its 3 s. |
+| Each node asks its share of a member's nodes, as at a start that is not cold, and all its keepers' nodes | [Built](../experiments/shared-questions), and taken out again. A member is asked a quarter as often, but a start can miss a proof, and the gain may be noise. |
+| **Ask every node** | It stays. |
 
-A node that has not been asked counts as one that has seen nothing. That is sound only while the start rests on the bucket. So a node whose gate or archive has not answered for it asks all the rest before it judges.
+With shares, a node that has not been asked counts as one that has seen nothing. That is sound only while the start rests on the bucket. So a node whose gate or archive has not answered for it asks all the rest before it judges.
 
 ## The price
 
@@ -32,7 +33,7 @@ The cores were full for most of that time. From 11 to 19 s after the boot, hands
 
 ## What is left
 
-The questions still grow with the members: each node asks one node of each.
+The questions still grow with the members: each node asks every node of each.
 
 An idle network costs more for each member as it grows. From 35 to 49 s after the start, 15 fenced members used 7.9 thousandths of a core and 94 MiB of private memory each, and 45 used 11.6 and 124 MiB. That is one run of each, and is not traced.
 A node's first round of the members for dismissals would still have been going on among the 45, and not among the 15.

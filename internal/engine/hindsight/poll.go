@@ -27,8 +27,6 @@ type poll struct {
 	fresh   []*Proof
 	// reserves are those of each member that have not been needed.
 	reserves map[Witness][]Source
-	// thorough says that no source is held in reserve, since the start may rest on each member's quorum.
-	thorough bool
 	// queue has the open sources that wait for a turn, and unasked counts those that have never had one.
 	queue   []Source
 	unasked int
@@ -40,10 +38,11 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 	p.sources = sources
 	var due []Source
 	clear(p.reserves)
+	sparing := len(sources) > fewSources && !p.tip.IsCold()
 	for _, source := range sources {
 		switch why, asked := p.said[source.Name]; {
 		case asked && (why == nil || p.open[source.Name]):
-		case p.maySpare(source) && !errors.Is(why, sighting.ErrOldData):
+		case sparing && source.Reserve && source.Of != Witness{} && !errors.Is(why, sighting.ErrOldData):
 			p.reserves[source.Of] = append(p.reserves[source.Of], source)
 		case !asked || failedToo:
 			due = append(due, source)
@@ -53,22 +52,6 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 		p.pace = newPace(len(due))
 	}
 	p.sendAll(due)
-}
-
-// maySpare leaves a cold start all the nodes of its keepers, which are likeliest to have a later block.
-func (p *poll) maySpare(source Source) bool {
-	return len(p.sources) > fewSources && !p.thorough && source.Reserve && source.Of != Witness{} &&
-		(!source.Of.Keeper || !p.tip.IsCold())
-}
-
-// widen asks the reserves of a cold start whose fence has not answered for it, and reports whether there were any.
-func (p *poll) widen() bool {
-	if len(p.reserves) == 0 || !p.tip.IsCold() || p.hearing().isFenced() {
-		return false
-	}
-	p.thorough = true
-	p.ask(p.sources, false)
-	return true
 }
 
 // askReserves is for a member one of whose nodes has failed, or is slow.

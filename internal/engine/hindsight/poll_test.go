@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/transport/rpc"
-	"tidewater.example/ferry/internal/wire/attest"
 )
 
 // crowd is many members of four nodes each, of which the first is the asker's share.
@@ -142,32 +141,6 @@ func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
 			}
 			if _, took := n.start(sources...); took > most {
 				n.t.Errorf("with answers after %v it went on after %v", delay, took)
-			}
-		})
-	}
-}
-
-func TestAFencedColdStartAsksOnlyItsShareAndItsKeepersWhileItsGateAnswers(t *testing.T) {
-	for gate, want := range map[error]int{nil: crowdMembers + 3, errors.New("unopened"): 4 * crowdMembers} {
-		onNode(t, func(n *node) {
-			n.tip.Continuity, n.tip.CheckFence = 0, func(context.Context, uint64) error { return gate }
-			var c crowd
-			sources := c.sources(showing("", 0))
-			for i := range 4 {
-				sources[i].Of.Keeper = true
-			}
-			search, err := Open(n.disk, "/", attest.NewVerifiers(), Fixed(append(cast("archive+"), sources...)...))
-			n.check(err)
-			n.check(search.Run(n.t.Context(), n.tip, func(found Finding) bool {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				if gate != nil && found.Awaited == "" && c.asked < want {
-					n.t.Errorf("with no gate it went on after asking %d", c.asked)
-				}
-				return gate == nil || found.Awaited != ""
-			}))
-			if c.asked != want {
-				n.t.Errorf("with a gate that says %v it asked %d, not %d", gate, c.asked, want)
 			}
 		})
 	}

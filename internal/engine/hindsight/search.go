@@ -38,8 +38,8 @@ type Source struct {
 	Name string
 	// Of is zero unless it speaks for a witness that may be waited for.
 	Of Witness
-	// Reserve says that a sibling asks it. Among many sources, a start that is fenced or is not cold turns to it only
-	// if another node of its member does not answer. Siblings show each other what they find.
+	// Reserve says that a sibling asks it. Among many sources, a start that is not cold turns to it only if another
+	// node of its member does not answer. Siblings show each other what they find.
 	Reserve bool
 	// Overruled says that the operator has set aside any dismissal that it has shown.
 	Overruled bool
@@ -138,7 +138,6 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
 		reserves: map[Witness][]Source{},
 	}
-	p.thorough = p.tip.IsCold() && tip.CheckFence == nil
 	p.ask(s.sourcesFor(tip), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
 	// Until the first finding, each source's patience counts from its turn.
@@ -150,10 +149,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	}
 	for overdue := false; ; {
 		// A finding costs as much as there are sources, so replies that come together share one.
-		due := len(p.open) == 0 || patient == nil || overdue && !reported && p.hearing().isFenced()
-		if due && !settled && p.widen() {
-			patient = time.After(patience)
-		} else if due {
+		if len(p.open) == 0 || patient == nil || overdue && !reported && p.hearing().isFenced() {
 			patient, reported = nil, true
 			if !settled {
 				if tip.IsCold() && tip.awaited(p.hearing()) == "" {
