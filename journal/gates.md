@@ -49,7 +49,7 @@ Each row is one run on four cores, with one MinIO. Every process was killed and 
 | 60 | 1 | 5 | 9.7 s |
 | 60 | 4 | 5 | 103 s |
 
-The last misses the aim of 30 s. Its 300 processes took 63 s to found that network, so the cores are likely the limit. A cold start then also asked every node of every member, which [it no longer does](power-cut.md).
+The last misses the aim of 30 s. Its 300 processes took 63 s to found that network, so the cores are likely the limit. A cold start also asks every node of every member, and [sharing those questions](power-cut.md) did not help.
 
 A directory is likely to be on the same storage as the disks, so it spares no wait. A running node asks for dismissals in the background, and waits for that only after its process has stood still.
 At first it asked only when work came. Validators that had been reseated from a replica of their bucket then confirmed a call before the answer, so it now also asks every 5 s while idle.
