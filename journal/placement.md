@@ -17,7 +17,7 @@ So memory needs no bound on a host with 16 GiB of `/dev/shm`.
 
 ## The rehearsal
 
-`experiments/members/hosts.py` ran `instant` cut to nine ledgers, 150 to 300 calls a second and 70 s, on 15 hosts at three sites, on four shared cores. It was the first trial of `archive_ms` and `one_site` on several hosts.
+`experiments/members/distant.py` ran `instant` cut to nine ledgers, 150 to 300 calls a second and 70 s, on 15 hosts at three sites, on four shared cores. It was the first trial of `archive_ms` and `one_site` on several hosts.
 Nothing broke, and no call failed in either run.
 
 | Run | Median | p99.9 in calm | While a host was silent | Slots lost |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""hosts.py FERRY SCENARIO KEEP [HOSTS_A_SITE]: rehearses a trial on separate machines, on one.
+"""distant.py FERRY SCENARIO KEEP [HOSTS_A_SITE]: rehearses a trial on separate machines, on one.
 
 Each host is a network namespace with a name and a /dev/shm of its own. There are three sites, as far apart as
 scenarios/instant.toml says, and a leader at the first. Run it as root under `unshare -n -m`. It prints the report, and
