@@ -25,7 +25,7 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
 - A call or vote that is held up on its way would be proof too late, so [both are barred first](late-proofs.md).
 - Two ledgers have no common order. A test showed an outcome overtaken because another ledger's trigger had yet to make its row. So an event whose cause is missing waits while another ledger's next event has its own.
   If both lack theirs, nothing says which was first, and both go on.
-- No block says when a `reserve` ran, or a trigger on a row that was never saved, or code that the operator has passed over. Their rows can be made again after their outcomes' turn, which is reported as a `disorder`.
+- No block says when a `reserve` ran, or a trigger on a row that was never saved, or code that the operator has passed over. Their rows can be made again after their outcomes' turn.
   The connector cannot wait for them, since a row of the app's own transactions looks the same and never comes again. Each remedy that was considered breaks another promise or leaves a gap, so none was built:
 
   | Remedy | Why not |
@@ -34,6 +34,11 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
   | Let a row that `reserve` made leave only after its call's verdict | It costs that row a block. If the verdict waits for a peer that is away, so do all later rows of a pair that does not touch that peer. |
   | In a replay, send each held row under a closed fence, to learn whether it would be refused | The broker checks the peer and the size before the fence, but a long call's support after it. So it finds only some refusals, and no `reserve`. |
   | Try later calls' `reserve` and undo it, to see which makes the row | It runs the app's code many times over, and misses calls that are still undecided. |
+  | Mark such rows on the ledger before they leave, and hold their pairs | It costs a key on the ledger for each row that a `reserve` makes, as on every hub. The held pair would still need the operator to let the later outcome go first. |
+
+  At first the connector wrote such an outcome out of turn, and reported a `disorder`. A trigger that keeps the latest state would then overwrite it with an older one, with nobody asked.
+  Now it sets the outcome aside as `overtaken`, until the operator has it written. So **the connector writes no outcome after a later one of its pair, unless the app has entered that row itself or the operator has asked.**
+  The later outcome has still been written with the earlier row missing, as after any lost row.
 
 ## pg_repack
 

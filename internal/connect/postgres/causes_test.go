@@ -137,14 +137,25 @@ func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing
 	b.becomes(problems, "")
 }
 
-func TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeIsAProblem(t *testing.T) {
+func TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeWaitsForTheOperator(t *testing.T) {
 	b := south(t)
 	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
 	b.passOver("south/bank to north/bank lane 1")
 	b.becomes(written, "2")
 	b.exec("DELETE FROM restored")
+	b.becomes("SELECT index FROM ferry.overtaken", "1")
+	b.is(written, "2")
+	b.writeOvertaken("south/bank to north/echo lane 0")
 	b.becomes(written, "2, 1")
-	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+	b.becomes(problems, "")
+}
+
+// writeOvertaken runs the statement that the pair's problem names.
+func (b *bank) writeOvertaken(pair string) {
+	b.Helper()
+	statement := "SELECT ferry.write_overtaken('" + pair + "')"
+	b.is(`SELECT substring(message, 'SELECT ferry.*') FROM ferry.problems WHERE kind = 'overtaken'`, statement)
+	b.exec(statement)
 }
 
 // After the restore, the stream of verdicts is slow.

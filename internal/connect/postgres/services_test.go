@@ -1,12 +1,10 @@
 package postgres_test
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
 	"tidewater.example/ferry/internal/ops/launch"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -63,7 +61,7 @@ func TestOutcomesKeepTheirOrderWhenAnotherServicesCodeMakesARowAgain(t *testing.
 }
 
 // The ledger has no event for a row that it never saved, and so no place for that row's trigger.
-func TestOutcomesKeepTheirOrderWhenATriggerOnARowThatWasNotSavedMakesARowAgain(t *testing.T) {
+func TestAnOutcomeWaitsForTheOperatorIfATriggerOnARowThatWasNotSavedMakesItsRowAgainTooLate(t *testing.T) {
 	b := south(t)
 	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
 	b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+linger("steps")+`; END IF;
@@ -79,11 +77,10 @@ func TestOutcomesKeepTheirOrderWhenATriggerOnARowThatWasNotSavedMakesARowAgain(t
 	b.fallBack(backup)
 	b.exec("INSERT INTO restored DEFAULT VALUES;" + insert("b"))
 	b.connect()
-	b.becomes("SELECT count(*) FROM steps", "2")
-	var wrong error
-	if got := b.show(written); got != "1, 2" {
-		b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
-		wrong = errors.New("the outcomes were written as " + got)
-	}
-	openbug.Shows(t, "After a restore, an outcome can come out of turn if no block dates its row's cause", wrong)
+	b.becomes("SELECT key FROM ferry.overtaken", "for a")
+	b.exec(insert("c"))
+	b.becomes(written, "2, 3")
+	b.writeOvertaken("south/bank to north/echo lane 0")
+	b.becomes(written, "2, 3, 1")
+	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
 }

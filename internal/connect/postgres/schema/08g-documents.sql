@@ -112,6 +112,9 @@ DECLARE
 BEGIN
   SELECT * INTO c FROM ferry.calls WHERE source = split_part(e.pair, ' ', 1) AND key = e.key;
   IF FOUND AND c.outcome IS NULL AND c.index IS NOT DISTINCT FROM e.index THEN
+    IF (CASE WHEN e.late AND c.by_code THEN ferry.set_aside(e, c) END) THEN
+      RETURN 'done';
+    END IF;
     c.outcome := e.verdict;
     c.reason := e.reason;
     c.detail := e.detail;
