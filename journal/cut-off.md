@@ -40,7 +40,7 @@ A hub's node used 0.29 cores, so its own part of a copy is about 25 ms. **Most o
 
 ## The result
 
-Each row is one trial on 32 cores, whose memory had been written once beforehand. Times are in ms, and *stolen* is in CPU seconds. None had a violation, or a call that expired or stalled. A short trial is 44 s, with a calm and the cut-off.
+Each row is one trial on 32 cores, whose memory had been written once beforehand. Times are in ms, and *stolen* is in CPU seconds. None had a violation, and only one had calls that expired or stalled. A short trial is 44 s, with a calm and the cut-off.
 
 | Trial | Calm median | p99.9 in calm | At the cut-off | Patching | Hung | Refused | The bucket's cores at the cut-off | Stolen |
 |---|---|---|---|---|---|---|---|---|
@@ -49,22 +49,25 @@ Each row is one trial on 32 cores, whose memory had been written once beforehand
 | Seed 83 | 755 | 1,472 | Never | 1,872 | 1,999 | 4,800 | 1.4 | 108 |
 | Seed 84 | 636 | 1,051 | 2,251 | 1,747 | 2,165 | None | 1.4 | 8 |
 | Seed 85 | 672 | 1,230 | Never | 1,792 | 2,211 | 787 | 1.4 | 28 |
+| `f01d4963`, seed 83 | 698 | 1,569 | 2,810 | 1,853 | 2,008 | None | 1.4 | 85 |
+| `f01d4963`, seed 85 | 1,757 | 5,450 | Never | Never | 2,590 | 34,600, and 4,434 expired or stalled | 0.9 | 777 |
 | Short, with the former bucket | 1,179 | 2,023 | Never | | | 3,410 | 1.7 | 421 with the next, and most of it here |
 | Short | 824 | 1,615 | 2,242 | | | None | 1.2 | |
 | Short, with the bucket at a higher priority | 692 | 1,358 | 2,552 | | | None | 1.3 | 9 |
 
-The host spoiled both trials that had the former bucket with this pace, so the mended one's gain in latency is not known. A higher priority for it gained nothing, so it is no longer the limit.
+The first trial on each fresh machine had the most stolen, and writing its memory beforehand did not cure that. The host spoiled both trials that had the former bucket with this pace, so the mended one's gain in latency is not known. A higher priority for it gained nothing, so it is no longer the limit.
 
 | Miss | Best | Roofline | What is between them |
 |---|---|---|---|
 | Median in calm, 600 | 636 | About 570: three times half an interval, 25 to agree and 58 for the archive, and two hops | A block takes 100 and not 83. |
-| p99.9 in calm, 1,100 | 1,051, in one trial of three | About 900, with whole intervals | Calm leaves only 5 to 7 cores idle. The slower trials had time stolen. |
+| p99.9 in calm, 1,100 | 1,051, in one trial of five | About 900, with whole intervals | Calm leaves only 5 to 7 cores idle. The slower trials had time stolen. |
 | At the cut-off, 1,500 | 2,251 | About 900 with cores to spare, and 1,800 once gaps have eased to 500 | Nodes take 16 cores, gateways and relays 3.3, and the bench 6. |
 | Patching and hung, 1,500 | 1,747 and 1,999 | About 1,400, with [a lost round and a probe](pace.md#silence) | Not traced. |
-| No refusal | One trial of three | None | See below. |
+| No refusal | Two trials of five | None | See below. |
 
-**Credit refuses a sound cut-off, where `500bddc4` refused nothing.** With seed 83 it refused over half of the manifest, at a limit of 128 calls for its callee, while no other flow's p99.9 was over 2.8 s.
-That is the least limit of a starved ledger, which a callee with no pace yet would get. The trial's logs are gone, so that is a guess. With seed 85 it refused payments, while 4.6 cores waited for the disk and p99 was 4.3 s.
+**Credit refused a sound cut-off, where `500bddc4` refused nothing.** With seed 83 it refused over half of the manifest, at a limit of 128 calls for its callee, while no other flow's p99.9 was over 2.8 s.
+That was the least limit of a starved ledger, which a callee with no pace yet would get. `f01d4963` no longer has that rule, and refused nothing with that seed.
+With seed 85 credit refused payments, while 4.6 cores waited for the disk and p99 was 4.3 s. That is not traced.
 
 ## Refusals on saturated cores
 
