@@ -9,14 +9,14 @@ linters:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: "take the time as an argument" }
         - { pattern: '^fmt\.F?[Pp]rint', msg: "return an effect" }
-    # Imports point one way, as docs/architecture.md describes. Each rule lists what a layer may take
+    # Imports point one way, as docs/internals/architecture.md describes. Each rule lists what a layer may take
     # from this module. Tests, and packages whose names end in "test", may import anything.
     depguard:
       rules:
         wire:
           list-mode: lax
           files: ["${base-path}/internal/wire/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/chain/cosmos
@@ -25,7 +25,7 @@ linters:
         broker:
           list-mode: lax
           files: ["${base-path}/broker/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/contract
@@ -33,7 +33,7 @@ linters:
         chain:
           list-mode: lax
           files: ["${base-path}/chain/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker
@@ -42,7 +42,7 @@ linters:
         network:
           list-mode: lax
           files: ["${base-path}/internal/network/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/internal/wire
@@ -50,7 +50,7 @@ linters:
         transport:
           list-mode: lax
           files: ["${base-path}/internal/transport/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/internal/wire
@@ -59,7 +59,7 @@ linters:
         storage:
           list-mode: lax
           files: ["${base-path}/internal/storage/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/contract
@@ -70,7 +70,7 @@ linters:
         host:
           list-mode: lax
           files: ["${base-path}/internal/host/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker
@@ -83,7 +83,7 @@ linters:
         wasm:
           list-mode: lax
           files: ["${base-path}/internal/wasm/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/contract
             - tidewater.example/ferry/internal/wire
@@ -91,7 +91,7 @@ linters:
         engine:
           list-mode: lax
           files: ["${base-path}/internal/engine/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker
@@ -114,7 +114,7 @@ linters:
         adapter:
           list-mode: lax
           files: ["${base-path}/internal/adapter/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker
@@ -128,7 +128,7 @@ linters:
         relay:
           list-mode: lax
           files: ["${base-path}/internal/relay/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/internal/wire
@@ -138,7 +138,7 @@ linters:
         gateway:
           list-mode: lax
           files: ["${base-path}/internal/gateway/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/contract
@@ -150,7 +150,7 @@ linters:
         client:
           list-mode: lax
           files: ["${base-path}/client/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/contract
@@ -172,7 +172,7 @@ linters:
         cli:
           list-mode: lax
           files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker
@@ -194,7 +194,7 @@ linters:
         examples:
           list-mode: lax
           files: ["${base-path}/examples/**", "!$test", "!**/*test/*.go"]
-          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/internals/architecture.md" }]
           allow:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/broker

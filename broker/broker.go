@@ -1,4 +1,4 @@
-// Package broker is the state machine that every Ferry ledger runs: rules R1 to R15 of docs/protocol.md.
+// Package broker is the state machine that every Ferry ledger runs: rules R1 to R15 of docs/review/protocol.md.
 //
 // It is deterministic. It has no clock, goroutine or I/O, and all that it knows is in a kv.Store.
 // An engine makes a block with Begin, Apply and End, and owes the broker three things: block time

@@ -10,7 +10,7 @@ import (
 )
 
 // What the broker says in its state, in receipts and to contracts is hashed, so it is one of these codes and
-// never a sentence. Their spelling is part of the rules. docs/protocol.md explains each.
+// never a sentence. Their spelling is part of the rules. docs/review/protocol.md explains each.
 const (
 	codeNoHandler      = "no_execute_handler"
 	codeResultTooLarge = "result_too_large"

@@ -6,7 +6,7 @@
 // check that proof with a [Verifier].
 //
 // Register an [Engine] and its verifier through package node, and test both with package chaintest.
-// docs/engines.md goes through the steps. See journal/chain-seam.md.
+// docs/internals/engines.md goes through the steps. See journal/chain-seam.md.
 package chain
 
 import (

@@ -53,12 +53,12 @@ type Worker struct {
 	// Shared deals the service's pairs among the copies that set it. That adds up their CPUs, and a
 	// failed copy's pairs move within two seconds. It is off by default because reservations in memory are then unsafe.
 	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
-	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.
+	// reuses and only Commit deletes. See docs/apps/workers.md and journal/crews.md.
 	Shared bool
 	// Early has Shared copies offered each call a block sooner, as other workers always are. Such a run is marked
 	// Early, and its calls may never arrive, or arrive with other content, if their source is faulty or was put back.
 	// It is off by default because a row must then be checked against the offer before it is reused, and may get no
-	// verdict. Set it once Vote keeps the rules in docs/workers.md. See journal/early-offers.md.
+	// verdict. Set it once Vote keeps the rules in docs/apps/workers.md. See journal/early-offers.md.
 	Early bool
 	// ReadsTerms says that Vote checks each leg against its offer's Deal.Terms. The other legs count on that, so
 	// without it a vote that prepares or defers a leg with terms fails the deal.

@@ -18,7 +18,7 @@ chmod +x ferry
 `
 
 func TestTheStepThatJoinsAChainPaysEachAdapterAndTheGasOfALargeNetwork(t *testing.T) {
-	script := found("(?s)```sh\n(JOIN=.*?)```", read(t, "cosmos.md"))[0]
+	script := found("(?s)```sh\n(JOIN=.*?)```", read(t, "operate/cosmos.md"))[0]
 	step := exec.CommandContext(t.Context(), "sh", "-ec", standIns+script)
 	step.Dir, step.Stderr = t.TempDir(), os.Stderr
 	output, err := step.Output()

@@ -9,9 +9,7 @@ import (
 )
 
 func TestTheKnownIssuesInBoldAreThoseThatTestsShow(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := found(`(?m)^- \*\*(.+?)\.?\*\*`, section)
+	listed := found(`(?m)^- \*\*(.+?)\.?\*\*`, read(t, "known-issues.md"))
 	var shown []string
 	must(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
@@ -26,7 +24,7 @@ func TestTheKnownIssuesInBoldAreThoseThatTestsShow(t *testing.T) {
 	}
 	for _, title := range shown {
 		if !slices.Contains(listed, title) {
-			t.Errorf("the README lacks the known issue %q", title)
+			t.Errorf("known-issues.md lacks the known issue %q", title)
 		}
 	}
 }

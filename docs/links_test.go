@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,7 +24,7 @@ func TestThePackagesHoldTheAPIAndEveryLinkTarget(t *testing.T) {
 		t.Fatalf("copy-manual: %v\n%s", err, output)
 	}
 	// gateway.proto imports status.proto.
-	for _, file := range []string{"proto/ferry/v1/gateway.proto", "proto/ferry/v1/status.proto", "docs/api.md"} {
+	for _, file := range []string{"proto/ferry/v1/gateway.proto", "proto/ferry/v1/status.proto", "docs/apps/api.md"} {
 		if read(t, filepath.Join(packaged, file)) != read(t, filepath.Join("..", file)) {
 			t.Errorf("the packages have another %s", file)
 		}
@@ -35,7 +36,7 @@ func TestThePackagesHoldTheAPIAndEveryLinkTarget(t *testing.T) {
 func checkLinks(t *testing.T, root string) {
 	t.Helper()
 	var pages []string
-	for _, pattern := range []string{"*.md", "*/*.md", "examples/*/*.md", "experiments/*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "docs/*/*.md", "examples/*/*.md", "experiments/*/*.md"} {
 		matches, err := filepath.Glob(filepath.Join(root, pattern))
 		must(t, err)
 		pages = append(pages, matches...)
@@ -59,4 +60,17 @@ func checkLinks(t *testing.T, root string) {
 			}
 		}
 	}
+}
+
+func TestPagesThatTheCodeNamesExist(t *testing.T) {
+	must(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".go") {
+			for _, page := range found(`\bdocs/([\w/-]+\.md)`, read(t, path)) {
+				if _, err := os.Stat(page); err != nil {
+					t.Errorf("%s names docs/%s, which does not exist", path, page)
+				}
+			}
+		}
+		return err
+	}))
 }

@@ -20,5 +20,5 @@ func TestPostgresTutorial(t *testing.T) {
 	term := &terminal{T: t, dir: t.TempDir(), env: append(testnet.New(t).Command(t.Context()).Env,
 		"FERRY="+checkout, "FERRY_DIR=", "PGHOST="+server.Dir, "PGUSER=ferry", "PSQLRC=/dev/null",
 		"PATH="+programs+":"+server.Programs+":"+os.Getenv("PATH"))}
-	term.follow("postgres-tutorial.md")
+	term.follow("apps/postgres-tutorial.md")
 }

@@ -81,9 +81,9 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 		scraped += text
 	}
 	const name = `\b(ferry_[a-z_]+)`
-	exported, page, alerts := found("# TYPE "+name, scraped), read(t, "metrics.md"),
+	exported, page, alerts := found("# TYPE "+name, scraped), read(t, "on-call/metrics.md"),
 		read(t, "../deploy/prometheus/alerts.yml")
-	for _, metric := range found(name, page+alerts+read(t, "runbook.md")) {
+	for _, metric := range found(name, page+alerts+read(t, "on-call/runbook.md")) {
 		if !slices.Contains(exported, metric) && !strings.Contains(scraped, "\n"+metric+"{") {
 			t.Errorf("no process exports %s", metric)
 		}
@@ -98,7 +98,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 			t.Errorf("no process exports %s}", labelled)
 		}
 	}
-	for _, alert := range found("`(Ferry[A-Z]\\w+)`", read(t, "runbook.md")) {
+	for _, alert := range found("`(Ferry[A-Z]\\w+)`", read(t, "on-call/runbook.md")) {
 		if !strings.Contains(alerts, "alert: "+alert+"\n") {
 			t.Errorf("the runbook names %s, which is no alert", alert)
 		}
@@ -108,7 +108,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
-	page, help := read(t, "cli.md"), ""
+	page, help := read(t, "operate/cli.md"), ""
 	var visit func(path []string)
 	visit = func(path []string) {
 		text := o.OK(append(slices.Clone(path), "--help")...)
@@ -132,7 +132,8 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	units, err := filepath.Glob("../deploy/systemd/*.service")
 	must(t, err)
 	for _, file := range append(units,
-		"cli.md", "network-file.md", "deployment.md", "runbook.md", "metrics.md", "console.md") {
+		"operate/cli.md", "operate/network-file.md", "operate/deployment.md",
+		"on-call/runbook.md", "on-call/metrics.md", "on-call/console.md") {
 		for _, named := range found(flag, read(t, file)) {
 			if !slices.Contains(known, named) {
 				t.Errorf("%s names %s, which no command takes", file, named)
@@ -143,7 +144,7 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 
 func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	t.Parallel()
-	page := read(t, "network-file.md")
+	page := read(t, "operate/network-file.md")
 	source := read(t, "../internal/network/netfile/netfile.go") + read(t, "../internal/network/netfile/edition.go") +
 		read(t, "../internal/wire/registry/terms.go")
 	for _, field := range found(`toml:"(\w+)`, source) {

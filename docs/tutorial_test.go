@@ -43,7 +43,7 @@ func TestTutorial(t *testing.T) {
 	}
 	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"),
 		"FERRY="+checkout, "FERRY_DIR=", "FERRY_TOKEN=", "GOWORK=off", "GOPROXY=off", "GOSUMDB=off")}
-	term.follow("tutorial.md")
+	term.follow("apps/tutorial.md")
 	if term.console == "" {
 		t.Fatal("the tutorial started no network")
 	}

@@ -3,7 +3,7 @@
 Models that wrote none of the code listed every fault that the journal, the manual and the tests of `3cac4e4d` admit, as N1 to N147. A model then looked each one up in the commits, the journal and the tests.
 It saw that every test named here exists. It did not undo the fixes to see them fail.
 
-- **Known issue** and **Open** quote the first words of the [README's entry](../README.md#known-issues), and name its expected failure.
+- **Known issue** and **Open** quote the first words of the [README's entry](../docs/known-issues.md), and name its expected failure.
 - **Speed** is a missed target of speed or of admission under load, with no loss or wrong answer. No work was done on those.
 - **Not reached** means that no fix or attempt was found. Most were never reproduced, so they have no test.
 
@@ -105,7 +105,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N92 | The archive grows unnoticed | Fixed | [Entry](bugs/archive-grows-unnoticed-if-nodes-may-not-delete.md), `TestAValidatorThatMayNotDeleteSaysSo` |
 | N93 | A connector exits beside an old gateway | Not a bug | As N14 |
 | N94 | `go install URL@latest` fails | Not a bug | The manual installs from a checkout |
-| N95 | Figures from earlier builds | Fixed | [The page](../docs/performance.md) now says which build each is of. None was measured again |
+| N95 | Figures from earlier builds | Fixed | [The page](../docs/review/performance.md) now says which build each is of. None was measured again |
 
 ## Seen once, or never tested
 
@@ -145,7 +145,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 
 ## No fix is possible
 
-[The fault model](../docs/protocol.md#fault-model) states each of these.
+[The fault model](../docs/review/protocol.md#fault-model) states each of these.
 
 | | What it is | Safe default | Test |
 |---|---|---|---|

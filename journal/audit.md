@@ -237,7 +237,7 @@ mean of the machine's load average, on 32 cores. Silences under 5 s are not reco
 was broken. The faults were ten power losses of one host, three of all twelve, a pause and a cut, with no liar. The longest silence
 was 10.9 s. The judge then ran out of 16 GiB while saving the history, so none was kept.
 
-Reading the judge against the manual found the gaps that [the manual now lists](../docs/promises.md#what-it-does-not-cover).
+Reading the judge against the manual found the gaps that [the manual now lists](../docs/review/promises.md#what-it-does-not-cover).
 
 ### Tests that changed
 
@@ -643,7 +643,7 @@ Those were matched to their successors by name, and about a dozen were read. The
 | A standby's takeover from expiring calls had another workload. | **Restored,** beside the new one. |
 | The judge charges a call at most 8 s for the time in which every relay is paused. | Kept. P5 assumes a relay, so the old check failed a right product on a slow machine. The pause now takes about 6 s, and up to 8 s the two checks are the same. Past that, nothing bounds the two rotations in it. |
 | The bench counts a call as on the floor if a block on demand is a quarter of an interval late. | Kept. The floor itself became earlier, by half an interval on average for each block. No latency, excess or verdict depends on it. |
-| A node that alone reaches the archive starts before a third node does. | Kept, but **the promise is narrower,** since a warm start asks nobody. [The manual](../docs/starts.md#what-no-start-can-tell) now says so. |
+| A node that alone reaches the archive starts before a third node does. | Kept, but **the promise is narrower,** since a warm start asks nobody. [The manual](../docs/on-call/starts.md#what-no-start-can-tell) now says so. |
 | The test of a silent proposer also mutes a second node at first. | Sound. The test is new since the release, and asserts the same. |
 | The checker allows for calls that a gateway passes, and the judge times a worker's stall from its hand-over. | They follow W4 and W6. The judge **no longer bounds the stall of a call that was never handed over,** except by its deadline. |
 | The audit's operator names its own absent members at a cold start. | Sound. It never names an audited ledger, and the limit on a silence is the same. |

@@ -7,7 +7,7 @@ The *baseline* is commit `884f57c`; a clone has no tag for it. It is the main li
 |---|---|---|---|---|---|---|---|
 | 49,961 | 99.09% | 75 ms | 0.15% | 3.00 | 33 | 225 µs: ledgers 102, relays 34, gateways 89 | 253 MiB, 747 MiB |
 
-[Performance](../docs/performance.md) has the present figures.
+[Performance](../docs/review/performance.md) has the present figures.
 
 ## Finding the cost
 

@@ -83,7 +83,7 @@ ran in order and then in reverse, so each cell has two runs. Every second run ha
 
 ## Why the CPU is not half
 
-[Performance](../docs/performance.md) has the totals: about three quarters of 7ef977a, where the aim was half and the roofline is 95 µs. A validator's profile at the peak:
+[Performance](../docs/review/performance.md) has the totals: about three quarters of 7ef977a, where the aim was half and the roofline is 95 µs. A validator's profile at the peak:
 
 | | Share |
 |---|---|

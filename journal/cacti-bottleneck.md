@@ -17,7 +17,7 @@ exclusive lock. The SATP gateway is the one with sessions in memory.
 | Weaver as shipped, with a mock driver and no ledgers | 31, and 5 with 100,000 stored records | 6% to 22% fail or time out |
 | Hold the handle open and pool connections | 2,700 to 3,180, no longer durable | Work for each request; no order; no deduplication; the request lives on one node |
 | Move that state to a shared database | not built | A store that 60 members must all trust, on the path of every call |
-| **Keep no state outside the ledgers** | see [performance](../docs/performance.md) | Progress must be readable from the two ledgers |
+| **Keep no state outside the ledgers** | see [performance](../docs/review/performance.md) | Progress must be readable from the two ledgers |
 
 ## The choice
 

@@ -8,7 +8,7 @@ When the CPU was offered ten times what it carries, 76,000 calls were saved in t
 
 ## The design
 
-[Admission](../docs/admission.md) describes it. A flow's credit is a rate times a wait. These were the choices.
+[Admission](../docs/internals/admission.md) describes it. A flow's credit is a rate times a wait. These were the choices.
 
 - **The grant is a rate, and not a number of calls.** An earlier trial gave each gateway an allowance for bursts, and found no number that suited both a flood and a cut-off. The two differ in their timeouts: a burst that may wait
   for ten minutes harms nobody. With a rate, each call's own timeout says how much of it may be used.

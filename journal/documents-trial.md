@@ -16,7 +16,7 @@ Each has a test that failed before its fix.
 | A result's document can be read | The Go client took a lagging gateway's 404 as final. | It makes sure that the gateway has the last block that it heard of, as for other reads. |
 | Bad input gets a clear error | A `PUT` with `Content-Range`, which `curl -C` sends, stored the file's tail as the whole. A malformed `name` or `sha256` was dropped unseen. A download that could not begin got 200 and no body. | Each is refused with its reason. |
 
-One is open, and a [known issue](../README.md#known-issues): the sweep of a transfer that never finished bars that ID from the service. To drop the parts without an entry in the ledger would let a sweeper that
+One is open, and a [known issue](../docs/known-issues.md): the sweep of a transfer that never finished bars that ID from the service. To drop the parts without an entry in the ledger would let a sweeper that
 was paused destroy a later, whole copy. A fix needs a folder for each attempt.
 
 ## What held

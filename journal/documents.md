@@ -1,6 +1,6 @@
 # Documents
 
-Members put bills, scans and personal data into payloads, where they are limited to 256 KiB and stay for good. [Documents](../docs/documents.md) keep the bytes beside the ledger.
+Members put bills, scans and personal data into payloads, where they are limited to 256 KiB and stay for good. [Documents](../docs/apps/documents.md) keep the bytes beside the ledger.
 
 ## No old process may drop one
 

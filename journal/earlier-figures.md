@@ -1,6 +1,6 @@
 # The third and fourth releases' figures
 
-These were the latest figures of each scenario when the fourth release, `31ec329`, came out. [Performance](../docs/performance.md) has the present ones, and explains the terms.
+These were the latest figures of each scenario when the fourth release, `31ec329`, came out. [Performance](../docs/review/performance.md) has the present ones, and explains the terms.
 A range covers three trials unless the text says otherwise. A figure in bold missed a target, and [targets](targets.md) says why. A *host* has four cores.
 
 ## On CometBFT
@@ -43,7 +43,7 @@ These are single trials of the third release, at the peak unless they say otherw
 | A ledger is cut off for ten minutes, at 9,000 calls/s | 38 ms | 16% of calls were excused, and 272,149 expired. The backlog cleared in 39 s. |
 | Three hosts' disks do only 1,000 operations a second | 59 ms | |
 | Three hosts lose a tenth of their packets | 64 ms | 0.6% of deliveries are duplicates. |
-| Apps send each call at once, and do not [collect them](../docs/api.md#sending-many-calls-cheaply) | 73 ms | |
+| Apps send each call at once, and do not [collect them](../docs/apps/api.md#sending-many-calls-cheaply) | 73 ms | |
 
 ### Growth and the ceiling
 
@@ -71,7 +71,7 @@ These are single trials of the third release, at the peak unless they say otherw
 
 ## On simulated ledgers
 
-These are of the third release, with all processes on one machine of 32 cores. A simulated ledger [helps Ferry](../docs/engines.md#assistance) as a real one would not.
+These are of the third release, with all processes on one machine of 32 cores. A simulated ledger [helps Ferry](../docs/internals/engines.md#assistance) as a real one would not.
 
 | Scenario | Result |
 |---|---|

@@ -1,11 +1,11 @@
 # The first release's figures
 
 These runs are on simulated ledgers, of builds up to the first release. The tag `baseline` is `884f57c`.
-[Performance](../docs/performance.md) has the present figures.
+[Performance](../docs/review/performance.md) has the present figures.
 
 Figures are from `ferry bench scenarios/NAME.toml`, with TLS, signatures, syncs and the checker on. Except
 [on separate machines](#on-separate-machines), all processes and the load share one 32-core AMD EPYC virtual machine with
-128 GiB. **No run on this page had a violation or an unresolved call.** [Scenarios](../docs/scenarios.md#the-report) defines floor,
+128 GiB. **No run on this page had a violation or an unresolved call.** [Scenarios](../docs/review/scenarios.md#the-report) defines floor,
 excess and the other terms.
 
 Four things help these figures:
@@ -41,7 +41,7 @@ Three runs of `6815959`, alternating with the tag `baseline`, on a machine that 
 The machine's host took several cores away during the baseline's first run, here and in the next table.
 
 The relay just misses its target when the binary is run where `go build` left it, because the kernel then maps it in 2 MiB
-pages. With a copy, as [deployment](../docs/deployment.md) installs it, the largest relay has about 53 MiB
+pages. With a copy, as [deployment](../docs/operate/deployment.md) installs it, the largest relay has about 53 MiB
 ([why](relay-memory.md)).
 
 ### `relay-loss`: the peak, while 30 relays die and 30 more pause
@@ -114,7 +114,7 @@ calls are on it. Duplicates stay under 0.2%, with three relays paused too.
 
 ## On separate machines
 
-These runs used [`ferry bench join`](../docs/scenarios.md#on-separate-machines) on 30 AMD EPYC virtual machines with 4 GiB a core:
+These runs used [`ferry bench join`](../docs/review/scenarios.md#on-separate-machines) on 30 AMD EPYC virtual machines with 4 GiB a core:
 28 with two cores, one with four, and the leader with eight. Traffic went through tunnels that took 4 to 5 of the hosts'
 cores at the peak, beside Ferry's 4.3. Clocks were kept by NTP. [The journal](separate-machines.md) has the analysis.
 

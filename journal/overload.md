@@ -89,7 +89,7 @@ confined 3 s into the load for the first and 8 s for the others, so only large d
 | | Outcomes/s under load | Times that a relay gave up one of the 18,000 links | The profile's largest part |
 |---|---|---|---|
 | Fixed timeouts | 0 to 600 | 12,000 | |
-| Waits that grow with [strain](../docs/relays.md), and longer for pings | 1,000 to 2,100 | 680 | 43% of gateways' time in TLS handshakes |
+| Waits that grow with [strain](../docs/internals/relays.md), and longer for pings | 1,000 to 2,100 | 680 | 43% of gateways' time in TLS handshakes |
 | And one dial at a time from a client | 600 to 1,800 | 920 | Gateways serving requests, and collecting garbage |
 
 The second row's load generator had used all its 20,000 descriptors, on a connection for each withdrawal. The third has no such storm, but

@@ -7,7 +7,7 @@ When a relay fails, its routes need another within a small part of a block, or t
 
 ## What was tried
 
-**Standbys and a sweep,** as in [relays](../docs/relays.md): two relays watch each route's cursor, and everyone now
+**Standbys and a sweep,** as in [relays](../docs/internals/relays.md): two relays watch each route's cursor, and everyone now
 and then checks all of them.
 
 **Leases by gossip** (`experiments/ownership`): the same relay and the same ranking, over the members that

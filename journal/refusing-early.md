@@ -16,7 +16,7 @@ have prevented that, and each had a blind spot.
 
 One rule at the gateway, in `internal/gateway/submit/flow.go`, for the calls that wait for their block and for those on their way to
 each peer. A flow that grows *while late calls leave it* is limited to its recent pace times its usual time plus 2.5 s.
-[The manual](../docs/admission.md) has the rest. It changes no block, so it works under rules 2, and its refusals take no step.
+[The manual](../docs/internals/admission.md) has the rest. It changes no block, so it works under rules 2, and its refusals take no step.
 
 | Option | Why not, or what it gave |
 |---|---|

@@ -35,7 +35,7 @@ The largest relay in MiB, with the peak's 60 ledgers and its hot pair, but a ten
 |---|---|
 | Before | 72, 86, 70 |
 | After | 66, 73, 67 |
-| After, a copy of the binary, as [deployment](../docs/deployment.md) installs it | 56 |
+| After, a copy of the binary, as [deployment](../docs/operate/deployment.md) installs it | 56 |
 | After, with `-tags grpcnotrace` | 53 |
 
 In the second pair of runs other work took the cores, and only 25% and 74% of calls were on their floor. Another run

@@ -12,4 +12,4 @@ That flag and `--validators` each meant two things: whose keys count, and that t
 One of our own tests turned out to pass on signatures alone: a peer whose anchor had missed a reseat, and which therefore never had a yes from both sets.
 
 **What stays.** A Cosmos chain answers only its admin, so its unexpired root is enough: the validators' stake answers for what they sign.
-Former validators that still run will confirm their own blocks to a machine that knows no others. [No reader can tell that](../docs/trust.md#what-no-reader-can-tell).
+Former validators that still run will confirm their own blocks to a machine that knows no others. [No reader can tell that](../docs/review/trust.md#what-no-reader-can-tell).

@@ -142,7 +142,7 @@ func TestABinaryWithoutTheEngineSaysSo(t *testing.T) {
 	o := testnet.New(t)
 	generate(o, "other")
 	o.Expect("validate", 0, "port other")
-	o.Expect("ledger port", 1, `this binary has no engine "other"`, "docs/engines.md")
+	o.Expect("ledger port", 1, `this binary has no engine "other"`, "docs/internals/engines.md")
 }
 
 func TestLoadSpecGivesTheGenesisWithItsTrustRoot(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package spec_test checks the Spin models of the protocol, in every state that they can reach.
 //
 // Each model lists its mutants in its opening comment. A mutant lacks one rule, and must break an assertion.
-// The models are of the rules as docs/protocol.md states them. The simulation checks the code.
+// The models are of the rules as docs/review/protocol.md states them. The simulation checks the code.
 package spec_test
 
 import (

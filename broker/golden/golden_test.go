@@ -53,7 +53,7 @@ func TestR17EachVersionOfTheRulesKeepsItsResults(t *testing.T) {
 				case got != want:
 					t.Errorf("under rules %d, %q has other state, events or statements than before. "+
 						"Validators on two builds would disagree: apply the change under a new version only, as "+
-						"docs/upgrades.md describes", rules, name)
+						"docs/operate/upgrades.md describes", rules, name)
 				}
 			})
 		}

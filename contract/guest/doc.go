@@ -3,5 +3,5 @@
 //
 //	func init() { guest.Serve(titles.Contract) }
 //
-// It builds only for GOOS=wasip1 and GOARCH=wasm, with -buildmode=c-shared. See docs/modules.md.
+// It builds only for GOOS=wasip1 and GOARCH=wasm, with -buildmode=c-shared. See docs/apps/modules.md.
 package guest

@@ -1,5 +1,5 @@
 # Rules for one member's processes, scraped by the job "ferry" with a "process" label. The times suit
-# blocks of a few seconds at most. `ferry doctor` names the cause of each; docs/runbook.md has the cure.
+# blocks of a few seconds at most. `ferry doctor` names the cause of each; docs/on-call/runbook.md has the cure.
 groups:
   - name: ferry
     rules:

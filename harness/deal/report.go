@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/harness/scenario"
 )
 
-// Report is what became of a scenario's deals. docs/scenarios.md defines its terms.
+// Report is what became of a scenario's deals. docs/review/scenarios.md defines its terms.
 type Report struct {
 	Offered int `json:"offered"`
 	Refused int `json:"refused"`

@@ -33,7 +33,7 @@ type filing struct {
 	erased bool
 }
 
-// audit records what apps and a worker send and get back, and checks that against docs/documents.md.
+// audit records what apps and a worker send and get back, and checks that against docs/apps/documents.md.
 type audit struct {
 	*world
 	mu      sync.Mutex

@@ -9,7 +9,8 @@ import (
 	"tidewater.example/ferry/internal/ops/launch"
 )
 
-// leaveOlderRules takes both ways of docs/upgrades.md, from the last release's programs under the rules before its own.
+// leaveOlderRules takes both ways of docs/operate/upgrades.md, from the last release's programs under the rules before
+// its own.
 func leaveOlderRules(t *testing.T, released string) {
 	t.Parallel()
 	n := foundOn(t, released, func(file string) string {

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 )
 
-// The steps are those of docs/history.md. Bank's nodes had left their first blocks to the archive.
+// The steps are those of docs/operate/history.md. Bank's nodes had left their first blocks to the archive.
 func TestSpansFromRules4AreArchivedAgainAndOutliveEveryDisk(t *testing.T) {
 	t.Parallel()
 	n := unpack(t, "testdata/31ec329-comet.tar.xz")

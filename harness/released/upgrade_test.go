@@ -38,7 +38,8 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("serves a shared copy that hangs", func(t *testing.T) { hangASharedCopyBesideIt(t, released) })
 }
 
-// The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.
+// The steps are those of docs/operate/upgrades.md. Every call's outcome is checked as it comes, and again by each
+// review.
 func upgradeUnderLoad(t *testing.T, released string) {
 	t.Parallel()
 	archive, bucket := serveArchive(t)

@@ -47,7 +47,7 @@ func (n Number) MarshalJSON() ([]byte, error) {
 	return []byte("null"), nil
 }
 
-// Report is the result of a run. docs/scenarios.md defines its terms.
+// Report is the result of a run. docs/review/scenarios.md defines its terms.
 type Report struct {
 	Name string `json:"name"`
 	Seed int64  `json:"seed"`

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Scenario is a checked scenario file. docs/scenarios.md describes each field.
+// Scenario is a checked scenario file. docs/review/scenarios.md describes each field.
 type Scenario struct {
 	// Text is the file as it was read.
 	Text []byte `toml:"-"`

@@ -8,7 +8,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// The steps are those of docs/upgrades.md. One of north's gateways and south's relay are overlooked.
+// The steps are those of docs/operate/upgrades.md. One of north's gateways and south's relay are overlooked.
 func (r release) upgradeUnderLoad(t *testing.T) {
 	n := r.found(t)
 	for _, service := range []string{

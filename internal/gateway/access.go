@@ -232,7 +232,8 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 	}
 	if rules := g.access.Load().rules; rules < registry.OldestRules {
 		return nil, cause.Unavailable(fmt.Sprintf(
-			"ledger %s is under rules %d, which this release does not serve: see docs/upgrades.md", g.name, rules))
+			"ledger %s is under rules %d, which this release does not serve: see docs/operate/upgrades.md",
+			g.name, rules))
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")

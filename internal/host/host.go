@@ -1,5 +1,5 @@
 // Package host serves the ledger interface for any engine. The engine makes blocks; the host does all
-// that relays, gateways and admins see: roles, admission, pushes and reads. docs/engines.md walks
+// that relays, gateways and admins see: roles, admission, pushes and reads. docs/internals/engines.md walks
 // through an engine's side.
 //
 // An engine reports each block twice. [Host.Executed] gives the state after it, final or not, and moves

@@ -18,7 +18,7 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// The host's prices, in fuel. They are part of the rules, and docs/module-interface.md lists them.
+// The host's prices, in fuel. They are part of the rules, and docs/apps/module-interface.md lists them.
 const (
 	// Each call to the host costs priceHostCall, and 1 for every bytesPerFuel that it reads or writes.
 	priceHostCall, bytesPerFuel = 200, 4

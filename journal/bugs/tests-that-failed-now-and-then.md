@@ -13,7 +13,7 @@ A model ran every package again and again, at loads of 100 to 400 on 32 cores. U
 | `TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther` | The false history stopped at any moment, and so could meet [an open bug](false-precommits-halt-the-true-history.md), which has its own test. | While the false node has a quorum's precommits without their block, its history runs on by a block. From that state, forced, six runs of six halted before the change and none after. |
 | `TestRestoreGivesOutNoDataThatCannotMakeTheNextBlock` | Its nodes stopped with a quorum's precommits for the next block, and so met [an open bug](restore-halts-on-a-precommitted-block.md), which has its own test. | The set-up that it shares with its neighbours runs the nodes on, and stops them again. |
 | `TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp` | The gateway answered `Info` once. Either its node had yet to stop after the signal, or the pause was short, since a ledger's lagging clock timed it. Which was not found out. | `Pause` waits until a process has stopped, here and in other tests. The machine's clock times the same 4 s. Side by side on two crowded cores, 3 runs of 40 failed before, and none of 36 after. |
-| `TestReplacingMachinesThroughFaults` | A node lost its records, and the only running node that its file listed was ended 1.5 s later, before it had asked that one. [It then needs `member fetch`](../../docs/membership.md), which the test does not run. | The node loses its records and data just before that replacement, and must find the new nodes unaided. During it, it loses its data again. My first change only put off the kill; a reader saw that a removed node stops listening by itself. That covered less, and [the test has since been restored](../audit.md#a-node-that-loses-its-records). |
+| `TestReplacingMachinesThroughFaults` | A node lost its records, and the only running node that its file listed was ended 1.5 s later, before it had asked that one. [It then needs `member fetch`](../../docs/operate/membership.md), which the test does not run. | The node loses its records and data just before that replacement, and must find the new nodes unaided. During it, it loses its data again. My first change only put off the kill; a reader saw that a removed node stops listening by itself. That covered less, and [the test has since been restored](../audit.md#a-node-that-loses-its-records). |
 | `TestARestoredLedgerStartsCold` | The gateway that it left running showed the later block before `doctor` had seen the wait for the peer. | The gateway loses its file too, so the peer is the only witness. |
 | `TestPowerCutAtEachStepOfABlock` | The late draft of the last saved call was taken for the new call's. The failure was seen once, and [a draft that is held back repeats it](../traced-leads.md#the-power-cut-that-failed-once). | Only a draft after the last saved call counts. |
 | The CometBFT engine's `TestConformance` | Its checks waited for a turn among the package's parallel tests, and the nodes stopped with the cluster's three minutes. | It runs before the others. |

@@ -325,7 +325,7 @@ type Call struct {
 	// If set, the call is refused unless the call with this key is already saved on the same pair. A resend of a
 	// saved call is answered whatever this says. The strict form is `~=`, the first 16 hex digits of the SHA-256 of that
 	// call's own `after`, and its key. It is met only if that call was saved with that `after`.
-	// Under rules 6 it may begin with `~!` and a key that must be unused, as docs/protocol.md describes.
+	// Under rules 6 it may begin with `~!` and a key that must be unused, as docs/review/protocol.md describes.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// 10 minutes if zero, and 7 days at most.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`

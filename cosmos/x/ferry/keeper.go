@@ -2,7 +2,7 @@
 //
 // Transactions only queue work. The end of the chain's block runs one whole block of the broker, so no
 // submitter's gas has a say in any call. Each such block adds an entry to a log, whose head the chain's
-// next header proves. docs/cosmos.md takes a chain's developer through the wiring.
+// next header proves. docs/operate/cosmos.md takes a chain's developer through the wiring.
 package ferry
 
 import (

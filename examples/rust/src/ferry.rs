@@ -1,4 +1,4 @@
-//! The part of docs/module-interface.md that this example needs. It uses no crate.
+//! The part of docs/apps/module-interface.md that this example needs. It uses no crate.
 
 mod host {
     #[link(wasm_import_module = "ferry")]

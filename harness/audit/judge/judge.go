@@ -1,4 +1,4 @@
-// Package judge holds a history to the promises in docs/promises.md.
+// Package judge holds a history to the promises in docs/review/promises.md.
 //
 // The books read at the end say which calls were saved, and the outcome streams replayed at the end
 // say how they ended. Everything that anyone heard earlier must agree with those two, at the height

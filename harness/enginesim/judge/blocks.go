@@ -73,7 +73,7 @@ func (b *Blocks) See(height uint64, block *ledgerv1.Block) error {
 	return nil
 }
 
-// headerOf reads an attestation as docs/protocol.md lays it out.
+// headerOf reads an attestation as docs/review/protocol.md lays it out.
 func (b *Blocks) headerOf(block *ledgerv1.Block) (header []byte, signers *set) {
 	start := binary.AppendUvarint(binary.AppendUvarint([]byte{0}, block.GetHeight()), uint64(block.GetTimeUnixMs()))
 	attestation := block.GetAttestation()

@@ -1,6 +1,6 @@
 // Package postgres connects a service to a PostgreSQL database. The app inserts its calls there, and serves calls with
 // SQL functions. All that must last is in the database, whose side is in the directory schema.
-// See docs/postgres.md and journal/connectors.md.
+// See docs/apps/postgres.md and journal/connectors.md.
 package postgres
 
 import (

@@ -27,7 +27,7 @@ const (
 	callLast
 )
 
-// A Trial is how a service kept one rule of docs/webhooks.md. Failure is empty if it did.
+// A Trial is how a service kept one rule of docs/apps/webhooks.md. Failure is empty if it did.
 type Trial struct {
 	Rule    string `json:"rule"`
 	Failure string `json:"failure,omitempty"`

@@ -1,5 +1,5 @@
 // Package webhook connects a service to an HTTP service, which gets its offers, verdicts and outcomes as signed
-// requests. See docs/webhooks.md and journal/connectors.md.
+// requests. See docs/apps/webhooks.md and journal/connectors.md.
 package webhook
 
 import (

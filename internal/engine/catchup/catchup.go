@@ -15,7 +15,7 @@
 //   - After a copy of the state, the history is not whole until the peers bear out the node's earlier blocks.
 //   - Only the ledger's own nodes may copy it, and nothing runs while none of them is catching up.
 //
-// docs/storage.md is the operator's view. See journal/catching-up.md.
+// docs/internals/storage.md is the operator's view. See journal/catching-up.md.
 package catchup
 
 import (

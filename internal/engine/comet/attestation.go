@@ -25,10 +25,10 @@ var (
 		"give it the same program as they have, move its data aside, and start it")
 	// errRivalled means that a quorum has attested a later block at this height, and none this node's.
 	errRivalled = errors.New("a quorum has attested another block in its place, so the ledger has two histories: " +
-		"keep every node's data, and see \"Frozen peer\" in docs/runbook.md")
+		"keep every node's data, and see \"Frozen peer\" in docs/on-call/runbook.md")
 	// errDisputed means that any validator's data may be among the last sound copies.
 	errDisputed = errors.New("over a third of the validators executed it differently from this node, and no quorum " +
-		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/cometbft.md")
+		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/operate/cometbft.md")
 )
 
 // unattested is a decided block that is gathering validators' signatures.

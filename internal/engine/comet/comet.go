@@ -15,7 +15,7 @@
 //   - The consensus port keeps no connection but with the ledger's own nodes, of this node's generation.
 //
 // Package decide has the node's decisions, and package bft has CometBFT. This one joins them to the disk, the network
-// and the host: start with driver.go, which has the one loop. docs/cometbft.md is the operator's view.
+// and the host: start with driver.go, which has the one loop. docs/operate/cometbft.md is the operator's view.
 // See journal/own-height.md.
 package comet
 

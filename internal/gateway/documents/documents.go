@@ -1,6 +1,6 @@
 // Package documents keeps a member's documents in its store. It serves them to apps, lends them to peers, fetches those
-// that peers' calls and results name, and carries out the ledger's erasures. docs/documents.md describes it from the
-// outside.
+// that peers' calls and results name, and carries out the ledger's erasures. docs/apps/documents.md describes it from
+// the outside.
 //
 // The ledger's state says what is to be done, and the store has what is done. So a gateway keeps nothing, and any
 // gateway finishes what another began.

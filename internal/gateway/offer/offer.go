@@ -1,5 +1,5 @@
 // Package offer serves workers. It offers them their services' undecided calls, and submits their votes.
-// docs/workers.md describes it from the outside.
+// docs/apps/workers.md describes it from the outside.
 //
 // Each request for offers is a stream. Its rota has the pairs' turns, its desk the runs in the worker's hands, and its
 // shift or crew says whose votes count.

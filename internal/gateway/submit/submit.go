@@ -1,5 +1,5 @@
 // Package submit takes a gateway's operations from their admission to the finalized block that answers them.
-// docs/admission.md describes it. Its invariants:
+// docs/internals/admission.md describes it. Its invariants:
 //
 //   - "Saved" and "refused" come from a finalized block, or the refusal comes before anything is
 //     submitted. Every other end is "unknown".

@@ -43,7 +43,7 @@ each is rolled back, so the service is never told to do any work.`,
 		err = Print(cmd, map[string]any{"rules": trials}, func(w io.Writer) { writeTrials(w, trials) })
 		if err == nil && slices.ContainsFunc(trials, func(t webhook.Trial) bool { return t.Failure != "" }) {
 			return hint.Next(errors.New("the service breaks a rule"),
-				`see "What your service must do" in docs/webhooks.md`)
+				`see "What your service must do" in docs/apps/webhooks.md`)
 		}
 		return err
 	}

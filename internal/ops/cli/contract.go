@@ -90,7 +90,7 @@ func checkModule(path string, code []byte) (registry.Module, error) {
 	loaded, err := wasm.Load(code, wasm.Options{})
 	if err != nil {
 		return registry.Module{}, hint.Next(fmt.Errorf("%s cannot be deployed: %w", path, err),
-			"see what a module may contain in docs/module-interface.md")
+			"see what a module may contain in docs/apps/module-interface.md")
 	}
 	return registry.Module{Hash: sha256.Sum256(code), Bytes: len(code), Handlers: loaded.Handlers()}, nil
 }

@@ -135,7 +135,7 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 			"absent ones with `ferry proceed %s --without NAME,...`", l.Name)
 	case disputed >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[disputed].Name, l.Down[disputed].Cause)
-		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/cometbft.md"
+		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/operate/cometbft.md"
 	case len(silent) > 0:
 		f.Next = startAdvice(silent)
 	case l.Own:
@@ -210,7 +210,7 @@ func relayAdvice(r *Route) string {
 	}
 	return advice +
 		fmt.Sprintf("; if relays run and log nothing, %s may lack the encryption key of %s, as "+
-			"docs/privacy.md explains", r.From, r.To)
+			"docs/apps/privacy.md explains", r.From, r.To)
 }
 
 // hold explains why the head of a pair does not move.

@@ -101,7 +101,7 @@ func skipCommand(order skip.Order) string {
 func stuck(l *Ledger, nodes int) Finding {
 	f := ledgerFinding(StuckHandler, l,
 		fmt.Sprintf("this has not returned on %d of its %d nodes: %q", len(l.StuckNodes), nodes, l.StuckHandler),
-		"correct the contract, and restart every node with it; docs/runbook.md has the conditions")
+		"correct the contract, and restart every node with it; docs/on-call/runbook.md has the conditions")
 	if l.Skip != "" {
 		f.Next = fmt.Sprintf("wait if it is only slow, or skip it for this one call with `%s`; after 10 s the nodes "+
 			"rest its service, and a restart of them all tries it again", l.Skip)

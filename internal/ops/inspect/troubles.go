@@ -13,7 +13,7 @@ var remedies = map[Kind]string{
 	FullDisk:    "grow the disk, and delete nothing in the data directory; the node then takes calls again",
 	FillingDisk: "grow the disk, or give the ledger an archive",
 	BlockedAdapter: "send coins to the account that it names, or compare the chain's limits with those in " +
-		"docs/cosmos.md",
+		"docs/operate/cosmos.md",
 	LowFunds: "send coins to that account",
 	ExpiredRoot: "get the present root from the admin of PEER, have the admin of LEDGER run `ferry admin peer trust " +
 		"LEDGER PEER --root DATA`, and that of PEER `ferry admin peer reseal PEER LEDGER`",

@@ -36,7 +36,7 @@ func runGateway(ctx context.Context, p *process) error {
 		documents, err = blob.Open(location, folder)
 	}
 	if err != nil {
-		return hint.Next(err, "check --documents, and see docs/documents.md")
+		return hint.Next(err, "check --documents, and see docs/apps/documents.md")
 	}
 	err = gateway.Run(ctx, gateway.Config{
 		Network: p.Network.Name, Ledger: l.Name,

@@ -51,7 +51,7 @@ func runLedger(ctx context.Context, p *process) error {
 	if run == nil {
 		return hint.Next(fmt.Errorf("this binary has no engine %q, which ledger %s needs", p.Ledger.Engine,
 			p.Ledger.Name),
-			"run the node with the binary that registers that engine; see docs/engines.md")
+			"run the node with the binary that registers that engine; see docs/internals/engines.md")
 	}
 	if err := errors.Join(checkState(p), checkBeginning(p)); err != nil {
 		return err
@@ -118,14 +118,14 @@ func afterLedger(err error) error {
 			"start them all, and then use `ferry proceed` as they say")
 	}
 	if errors.Is(err, light.ErrExpired) {
-		return hint.Next(err, "renew that trust as docs/trust.md shows, and start it again")
+		return hint.Next(err, "renew that trust as docs/review/trust.md shows, and start it again")
 	}
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+
-			"to keep the keys read-only, give that a link named state, as docs/deployment.md shows")
+			"to keep the keys read-only, give that a link named state, as docs/operate/deployment.md shows")
 	}
 	return hint.Next(err,
-		"check --data and --keys, and that this binary has the ledger's contracts; docs/runbook.md goes "+
+		"check --data and --keys, and that this binary has the ledger's contracts; docs/on-call/runbook.md goes "+
 			"through each cause")
 }
 

@@ -45,7 +45,8 @@ func historyOf(p *process) (history.Config, error) {
 		config.Archive, err = archive.Open(place)
 	}
 	if err != nil {
-		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err), "see docs/history.md")
+		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err),
+			"see docs/operate/history.md")
 	}
 	if p.Listener == nil {
 		config.Archive = config.Archive.Whole()

@@ -69,7 +69,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		}
 		if run, _ := stuck.Load().(string); run != "" && ctx.Err() != nil {
 			return hint.Next(fmt.Errorf("stopped without waiting for %s", run),
-				"see \"Stuck handler\" in docs/runbook.md")
+				"see \"Stuck handler\" in docs/on-call/runbook.md")
 		}
 	}
 }

@@ -4,7 +4,8 @@
 // lines of a span of blocks are a page. The state has the latest lines, and for good each page's digest and the key
 // of its span in the archive. Spans from before the catalog began are entered on the validators' testimony.
 //
-// All of it is deterministic, and reads no old block. docs/history.md has the encodings. See journal/catalog.md.
+// All of it is deterministic, and reads no old block. docs/operate/history.md has the encodings. See
+// journal/catalog.md.
 package catalog
 
 import (

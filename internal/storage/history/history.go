@@ -1,7 +1,7 @@
 // Package history finds, reads and mends a ledger's old blocks, and moves them to its archive if it has one.
 //
 // It indexes each block by its time, and by the services, peers and verdicts of the calls that ended in
-// it, so that a read costs what its answer does. docs/history.md describes it for operators.
+// it, so that a read costs what its answer does. docs/operate/history.md describes it for operators.
 //
 // Invariants:
 //   - No block waits for the index or the archive.

@@ -14,7 +14,7 @@
 //   - After one failed write the store writes nothing more.
 //
 // One goroutine at a time may call Begin, Seal and Discard, and another Commit and Attest. The rest
-// is safe for any goroutine. docs/storage.md describes the files. See journal/store.md.
+// is safe for any goroutine. docs/internals/storage.md describes the files. See journal/store.md.
 package store
 
 import (

@@ -1,7 +1,7 @@
 // Package mux carries Connect calls over one connection with no HTTP, for the links to a ledger.
 //
 // Those links are many and each is nearly idle, so a message costs what it wakes and not what it holds.
-// Here a message is one write and one read, and an idle link holds no buffer. docs/transport.md has
+// Here a message is one write and one read, and an idle link holds no buffer. docs/internals/transport.md has
 // the format.
 //
 // Invariants:

@@ -158,7 +158,7 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 	}
 	if fuel.Sum32() != 0xb82323a7 {
 		t.Errorf("the fuel, stack or marks of these runs have the checksum %#x. They are part of the rules, "+
-			"so a change needs a new version of those, as docs/upgrades.md describes", fuel.Sum32())
+			"so a change needs a new version of those, as docs/operate/upgrades.md describes", fuel.Sum32())
 	}
 }
 

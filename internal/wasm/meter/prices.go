@@ -1,6 +1,6 @@
 package meter
 
-// Prices, in fuel. docs/module-interface.md lists them.
+// Prices, in fuel. docs/apps/module-interface.md lists them.
 const (
 	pricePlain = 1
 	// A store is followed by its mark, and arithmetic on floats by a check for a NaN.

@@ -1,5 +1,5 @@
-// Package abi is the interface between a ledger and a WebAssembly module, as docs/module-interface.md specifies it.
-// Both sides are here: Contract and Answer are the ledger's, and Serve and Ask are a Go guest's.
+// Package abi is the interface between a ledger and a WebAssembly module, as docs/apps/module-interface.md specifies
+// it. Both sides are here: Contract and Answer are the ledger's, and Serve and Ask are a Go guest's.
 package abi
 
 import (

@@ -7,7 +7,7 @@ import (
 	"tidewater.example/ferry/internal/wire/document"
 )
 
-// The wanted values were computed with Python's hashlib, from the formats in docs/protocol.md.
+// The wanted values were computed with Python's hashlib, from the formats in docs/review/protocol.md.
 func TestA1AnIDAndATicketFollowTheProtocol(t *testing.T) {
 	content := bytes.Repeat([]byte("x"), document.PartBytes+3)
 	m := &document.Manifest{Label: document.Label{Nonce: document.Hash{1}, Name: "a.pdf", MediaType: "application/pdf"}}

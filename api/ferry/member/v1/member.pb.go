@@ -573,7 +573,7 @@ func (x *OpenPairsResponse) GetNext() uint64 {
 
 type SkipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Signed by the admin, in the encoding of docs/protocol.md.
+	// Signed by the admin, in the encoding of docs/review/protocol.md.
 	Order         []byte `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

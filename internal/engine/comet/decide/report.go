@@ -132,7 +132,7 @@ func (n *Node) obstacle() string {
 		return n.facts.Disputed
 	case n.isForsaken():
 		return "the other validators have gone on with another history than this node's: see \"Frozen peer\" in " +
-			"docs/runbook.md"
+			"docs/on-call/runbook.md"
 	case n.proven > 0:
 		return n.proof.Explain(uint64(stored)) + remedy
 	case n.cfg.Marked > stored && n.facts.Unlifted == "":
