@@ -73,7 +73,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 		Outlived: w.outlivedRuns(), Early: w.Early || !w.Shared, HeartbeatMs: uint32(w.heartbeat().Milliseconds()),
-		ReadsAttachments: w.ReadsAttachments,
+		ReadsAttachments: w.ReadsAttachments, LostGateway: w.lostGateway && w.Shared,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
@@ -103,6 +103,9 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	clear(w.jobs)
 	clear(w.over)
 	w.waiting, w.coming = nil, nil
+	if a.heard {
+		w.lostGateway = failureOf(err) == nil // A gateway that lives says why it ends a stream.
+	}
 	w.voidEarly()
 	return err
 }

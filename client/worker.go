@@ -171,8 +171,9 @@ type work struct {
 	outlived map[pairName]*ferryv1.UnfinishedRun
 	// runs counts those that have come.
 	runs uint64
-	// round is the last that a stream of offers sent.
-	round uint64
+	// round is the last that a stream of offers sent, and lostGateway says that its gateway has failed.
+	round       uint64
+	lostGateway bool
 	// coming is the sign to give while a large response is on its way.
 	coming *ferryv1.Ballot
 	// decided holds the latest decision of each pair that an offer might still trail. The last was read at offeredAt.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -147,6 +148,10 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 			return (role == "" || process.Role == role) && p.joins[process.Name] <= at && !p.dead(process.Name, at)
 		})
 	}
+	if target.First {
+		d.units = firstOfEach(p.plan, present, target.Scope)
+		return d
+	}
 	switch target.Scope {
 	case scenario.Everything:
 		d.units = singly(present(""))
@@ -175,6 +180,22 @@ func (p *planner) draw(text string, at time.Duration, random *rand.Rand) *draw {
 		}
 	}
 	return d
+}
+
+// firstOfEach has a unit for each ledger: its first gateway, or the first copies of its workers.
+func firstOfEach(
+	plan *scenario.Plan, present func(netfile.Role) []netfile.Process, scope scenario.Scope,
+) (units [][]netfile.Process) {
+	role, ending := netfile.RoleGateway, ".gateway0"
+	if scope == scenario.SomeWorkers {
+		role, ending = testbed.RoleWorker, ".0"
+	}
+	for _, ledger := range plan.Ledgers {
+		units = append(units, slices.DeleteFunc(present(role), func(process netfile.Process) bool {
+			return process.Ledger.Name != ledger.Name || !strings.HasSuffix(process.Name, ending)
+		}))
+	}
+	return units
 }
 
 // choose draws count of the candidates, or takes all for 0. It takes one that is down or paused only

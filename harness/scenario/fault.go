@@ -89,6 +89,8 @@ type Target struct {
 	Scope Scope
 	// Count is how many relays, gateways, workers or hosts, or 0 for all.
 	Count int
+	// First means each ledger's first gateway, which its apps use until it fails, or the first copy of each worker.
+	First bool
 	// Hot is the number of the hot entry whose carriers are meant.
 	Hot int
 	// Ledgers are the ledgers meant, or those that lose one validator each.
@@ -102,6 +104,9 @@ func (s *Scenario) ParseTarget(text string) (Target, error) {
 	}
 	if text == Serving {
 		return Target{Scope: ServingValidators}, nil
+	}
+	if scope, ok := map[string]Scope{"gateways:first": SomeGateways, "workers:first": SomeWorkers}[text]; ok {
+		return Target{Scope: scope, First: true}, nil
 	}
 	if name, ok := strings.CutPrefix(text, "relays:hot:"); ok {
 		for i, hot := range s.Hot {

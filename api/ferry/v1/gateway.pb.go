@@ -3641,7 +3641,10 @@ type OffersRequest struct {
 	HeartbeatMs uint32 `protobuf:"varint,12,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// With `concurrency`: the runs that were in hand when this copy's last stream ended, each with its first unanswered
 	// call. The copy has outlived them, so under rules 7 that end does not count against those calls. List each once.
-	Outlived      []*UnfinishedRun `protobuf:"bytes,13,rep,name=outlived,proto3" json:"outlived,omitempty"`
+	Outlived []*UnfinishedRun `protobuf:"bytes,13,rep,name=outlived,proto3" json:"outlived,omitempty"`
+	// With `shared` and `replaces`: the last stream's gateway hung or could not be reached. The other copies that were
+	// there then lose their pairs in the next block, unless they are at work.
+	LostGateway   bool `protobuf:"varint,14,opt,name=lost_gateway,json=lostGateway,proto3" json:"lost_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3772,6 +3775,13 @@ func (x *OffersRequest) GetOutlived() []*UnfinishedRun {
 		return x.Outlived
 	}
 	return nil
+}
+
+func (x *OffersRequest) GetLostGateway() bool {
+	if x != nil {
+		return x.LostGateway
+	}
+	return false
 }
 
 // UnfinishedRun is a run that has outlived its stream.
@@ -5385,7 +5395,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xf7\x03\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\x9a\x04\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -5405,7 +5415,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x11reads_attachments\x18- \x01(\bR\x10readsAttachments\x12\x14\n" +
 	"\x05early\x18\v \x01(\bR\x05early\x12!\n" +
 	"\fheartbeat_ms\x18\f \x01(\rR\vheartbeatMs\x123\n" +
-	"\boutlived\x18\r \x03(\v2\x17.ferry.v1.UnfinishedRunR\boutlived\"_\n" +
+	"\boutlived\x18\r \x03(\v2\x17.ferry.v1.UnfinishedRunR\boutlived\x12!\n" +
+	"\flost_gateway\x18\x0e \x01(\bR\vlostGateway\"_\n" +
 	"\rUnfinishedRun\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +

@@ -35,6 +35,12 @@ type absences struct {
 	// Copies that joined before this one may count as heard up to the block settled, which came at settledAt.
 	settled   uint64
 	settledAt time.Time
+	// stranded has the copies of this one's lost gateway, until a block after joined shows them at work. The block
+	// joined may have had that gateway's last votes.
+	stranded []uint32
+	joined   uint64
+	// others has the waits for copies at other gateways.
+	others pulse
 }
 
 // A summons took a copy out in the block ranIn, unless that was the last copy, or had been heard after a block.
@@ -90,8 +96,15 @@ func noPlace(why string) *ferryv1.Failure {
 
 // hear takes a block that shows a copy at work.
 func (c *crew) hear(name uint32, height uint64) {
-	if delete(c.awaited, name); name != c.name {
-		c.otherHeard, c.otherHeardAt = height, time.Now()
+	a, awaited := c.awaited[name]
+	if delete(c.awaited, name); name == c.name {
+		return
+	}
+	if c.otherHeard, c.otherHeardAt = height, time.Now(); awaited {
+		c.others.note(c.otherHeardAt.Sub(a.since), c.otherHeardAt)
+	}
+	if height > c.joined {
+		c.stranded = slices.DeleteFunc(c.stranded, func(other uint32) bool { return other == name })
 	}
 }
 

@@ -2,7 +2,6 @@ package offer
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -70,11 +69,15 @@ func (s *stream) join(ctx context.Context) error {
 	if failure := s.leaveToOthers(ctx); failure != nil {
 		return cause.Error(failure)
 	}
-	s.shift = shift{Shift: txn.Baton{}.Begin(rand.Uint32()), begun: true, held: true}
+	s.shift = shift{Shift: s.names.next(), begun: true, held: true}
 	s.crew = &crew{name: s.shift.Name(), awaited: map[uint32]awaited{}}
 	var before []submit.Entry
 	if s.replaces != 0 {
 		before = append(before, submit.Entry{Op: s.crewOp(txn.Leave, s.replaces)})
+	}
+	stranded, height := s.stranded(ctx)
+	for _, name := range stranded {
+		before = append(before, submit.Entry{Op: s.summonsOf(name, height)})
 	}
 	reply := s.await(ctx, append(before, submit.Entry{Op: s.crewOp(txn.Join, s.crew.name)})...)[len(before)]
 	if reply.Code == event.Rejected {
@@ -83,7 +86,8 @@ func (s *stream) join(ctx context.Context) error {
 		return cause.Error(reply.Failure)
 	}
 	s.height, s.crew.settled = max(s.height, reply.Height), reply.Height+settlingBlocks
-	return s.wire.Send(&ferryv1.OffersResponse{Round: s.shift.Round(0)})
+	s.crew.stranded, s.crew.joined = stranded, reply.Height
+	return nil
 }
 
 func (c *crew) isIn(lots []uint64) bool {

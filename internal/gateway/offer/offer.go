@@ -51,11 +51,14 @@ type Server struct {
 	feed     *feed.Feed
 	log      *slog.Logger
 	offering offering
+	names    names
 }
 
 // New returns the server for the workers of one ledger.
 func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed, log *slog.Logger) *Server {
-	return &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
+	srv := &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
+	srv.names.begin()
+	return srv
 }
 
 // mended reports whether the ledger takes a Renew.

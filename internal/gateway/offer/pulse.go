@@ -19,7 +19,7 @@ const (
 	liveWithin = 2 * time.Second
 )
 
-// A pulse is what a desk knows of its worker's heartbeats.
+// A pulse is what is known of the gaps between signs of life.
 type pulse struct {
 	// every is the worker's promise, or zero.
 	every time.Duration
@@ -35,12 +35,14 @@ func (p *pulse) note(gap time.Duration, now time.Time) {
 	p.gaps[0] = max(p.gaps[0], gap)
 }
 
+func (p *pulse) longest() time.Duration { return max(p.gaps[0], p.gaps[1]) }
+
 // patience is how long the worker may be silent while it has a run. Until it has been heard, its link is unknown.
 func (p *pulse) patience() time.Duration {
 	if p.every == 0 || p.since.IsZero() {
 		return longestSilence
 	}
-	return min(max(3*p.every+watchEvery, 2*max(p.gaps[0], p.gaps[1])), longestSilence)
+	return min(max(3*p.every+watchEvery, 2*p.longest()), longestSilence)
 }
 
 // hear takes a vote or a heartbeat.

@@ -17,15 +17,16 @@ import (
 const (
 	// answerWithin is how long a copy's gateway waits for a vote before it sends a sign.
 	answerWithin = 200 * time.Millisecond
-	// movedWithin is the time from a copy's death to the block that moves its pairs, if that is two intervals or more.
-	movedWithin = 1750 * time.Millisecond
+	// These bound the time from a copy's death to the block that moves its pairs, if that is two intervals or more.
+	// Between them, it is an interval and twice the longest that other gateways' copies have lately gone unheard.
+	leastMove, longestMove = 800 * time.Millisecond, 1750 * time.Millisecond
 )
 
 // awaited is a copy whose pairs have waited since a block, which was the last to show anything of it.
 type awaited struct {
-	pair  *offered
-	after uint64
-	due   time.Time
+	pair       *offered
+	after      uint64
+	since, due time.Time
 }
 
 // callRoll notes which copies a block leaves with waiting pairs. While one of them is at another gateway, this copy
@@ -45,9 +46,9 @@ func (s *stream) callRoll(height uint64, now time.Time) {
 	maps.DeleteFunc(c.awaited, func(name uint32, _ awaited) bool { return waiting[name] == nil })
 	for name, o := range waiting {
 		if a, known := c.awaited[name]; known {
-			c.awaited[name] = awaited{o, a.after, a.due} // The earlier pair may have changed hands.
+			c.awaited[name] = awaited{o, a.after, a.since, a.due} // The earlier pair may have changed hands.
 		} else if name == c.name || s.summons(name) {
-			c.awaited[name] = awaited{o, height, now.Add(s.allowed(name))}
+			c.awaited[name] = awaited{o, height, now, now.Add(s.allowed(name))}
 			wake.Raise(s.calling)
 		}
 	}
@@ -65,9 +66,12 @@ func (s *stream) summons(name uint32) bool {
 func (s *stream) allowed(name uint32) time.Duration {
 	interval := s.limits.Interval
 	switch {
+	case slices.Contains(s.crew.stranded, name):
+		return 0
 	case name != s.crew.name:
 		// What the copy sent last may take an interval to its block. A Leave needs a quarter of one to make its own.
-		return max(movedWithin/interval-1, 1)*interval - interval/4
+		within := min(max(interval+2*s.crew.others.longest(), leastMove), longestMove)
+		return max(within/interval-1, 1)*interval - interval/4
 	case len(s.elsewhere(s.crew.lots)) > 0:
 		return answerWithin
 	}
@@ -87,6 +91,7 @@ func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
 		switch {
 		case name != s.crew.name:
 			ops = append(ops, s.summonsOf(name, a.after))
+			s.crew.others.note(now.Sub(a.since), now) // If that is too hasty, the next is not.
 		case s.desk.isSilent(time.Now()) && !s.crew.hasOthers():
 		case s.serves(a.pair):
 			ops = append(ops, a.pair.from.op(txn.Sign, s.service, s.roundOf(a.pair)))

@@ -40,6 +40,8 @@ type stream struct {
 	// replaces names the shift of the copy's last stream, or is zero. replaced says that the ledger has been told.
 	replaces uint32
 	replaced bool
+	// lostGateway says that the gateway of that stream failed.
+	lostGateway bool
 	// connection is the far end of the one that carries the stream.
 	connection string
 	// request is the stream's own context, and fail ends it.
@@ -99,8 +101,8 @@ func (srv *Server) newStream(
 	s := &stream{
 		Server: srv, service: service.Name, encoding: req.Encoding, shared: req.Shared, height: req.MinHeight,
 		readsAttachments: req.ReadsAttachments,
-		asksEarly:        req.Early,
-		wake:             wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
+		asksEarly:        req.Early, lostGateway: req.LostGateway,
+		wake: wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
 		pairs: map[caller]*offered{}, idle: map[caller]*offered{},
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),
@@ -113,7 +115,7 @@ func (srv *Server) newStream(
 			inParts: req.InParts, awaitsVoid: req.AwaitsVoid, unfinished: unfinishedOf(req), opened: time.Now(),
 			pulse: pulse{every: heartbeatOf(req)},
 		}
-		if req.Replaces != 0 {
+		if req.Replaces != 0 && !req.LostGateway {
 			s.desk.pulse.note(longestSilence, time.Now()) // Its last stream may have been ended too hastily.
 		}
 	}
@@ -156,7 +158,11 @@ func (srv *Server) Offers(
 func (s *stream) run() error {
 	group, ctx := errgroup.WithContext(s.request)
 	if s.shared {
-		if err := s.join(ctx); err != nil {
+		err := s.join(ctx)
+		if err == nil {
+			err = s.wire.Send(&ferryv1.OffersResponse{Round: s.shift.Round(0)})
+		}
+		if err != nil {
 			s.leave()
 			return err
 		}

@@ -130,15 +130,22 @@ func (n *Net) adminKey(ledger string) ed25519.PrivateKey {
 // Admin makes a change, and returns the height at which it took effect.
 func (n *Net) Admin(name string, change registry.Change) uint64 {
 	n.Helper()
+	c := n.DialLedger(name)
+	defer c.Close()
+	height, err := c.Admin(n.Ctx, change)
+	n.Must(err)
+	return height
+}
+
+// DialLedger returns a client of a ledger's nodes, with its admin's key. The caller closes it.
+func (n *Net) DialLedger(name string) *ledger.Client {
+	n.Helper()
 	c, err := ledger.Dial(ledger.Config{
 		Network: n.Network.Name, Name: name, Key: n.adminKey(name), Logger: slog.New(slog.DiscardHandler),
 		Nodes: ledger.NodesOf(n.Network.Ledger(name)),
 	})
 	n.Must(err)
-	defer c.Close()
-	height, err := c.Admin(n.Ctx, change)
-	n.Must(err)
-	return height
+	return c
 }
 
 // Control returns the fault controls of a simulated ledger.
