@@ -23,12 +23,12 @@ type flow struct {
 	grant     grant
 	callBytes float64
 	// heard is when the last reading came, and moved when the last period ended. That counted for a span, its
-	// slowest call took so long, and it left a queue if queued is set.
+	// slowest call took so long, and it left a queue if queued is set: one that its holder has stated, if stated is.
 	// period sums the readings since.
-	heard, moved time.Time
-	span, took   time.Duration
-	queued       bool
-	period       reading
+	heard, moved   time.Time
+	span, took     time.Duration
+	queued, stated bool
+	period         reading
 	// pace is what it has lately passed, and usual the same while it kept up, which it last did at keptUp.
 	pace, usual throughput
 	keptUp      time.Time
@@ -167,6 +167,7 @@ func (f *flow) judge(now time.Time, limits Limits) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
 	f.behind = late && (stays || f.behind) || f.behind && (f.isHurried(now) || f.isFlooded(now))
+	f.stated = r.waiting > max(leastLimit, callsIn(shortWait, best))
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
@@ -239,8 +240,14 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	patient := patience >= longPatience
 	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
 	flooded := f.isFlooded(now)
-	// Otherwise the pace may only lag behind a rising rate, until some calls have used much of their time.
-	pressed := flooded || f.line.age(now) > trip+min(patience/2, limits.longWait())
+	// Otherwise the pace is only what was asked of the flow, until some calls have used much of their time. A delay
+	// that nobody states may be latency, which fewer calls would not shorten, so it must be half of their timeout.
+	delay, few := max(patience/2, timeout/2-trip), fewCalls
+	if f.stated {
+		// Chance alone moves a few calls by much.
+		delay, few = patience/2, max(leastLimit, min(fewCalls, f.pace.passing(timeout*3/4)))
+	}
+	pressed := flooded || f.line.age(now) > trip+min(delay, limits.longWait())
 	if flooded {
 		patience = max(patience/3, timeout/4-trip)
 	}
@@ -250,9 +257,7 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
 		}
-		// Chance alone moves a few calls by much.
-		few := min(fewCalls, f.pace.passing(timeout*3/4))
-		return max(leastLimit, few, f.pace.passing(trip+max(patience, shortWait)))
+		return max(few, f.pace.passing(trip+max(patience, shortWait)))
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
 	}
