@@ -57,7 +57,7 @@ On two cores that other programs also used, it executed almost nothing, with or 
 
 ## Every trial of the three failures
 
-[Performance](../docs/review/performance.md#three-failures-at-50000-calls-a-second) has the last trial of each, with seeds 611 to 616. In the partition with workers, the slowest call that the report counts as clear of the fault took 609 s, which is untraced.
+[Earlier figures](earlier-figures.md#three-failures-at-50000-calls-a-second) has the last trial of each, with seeds 611 to 616. In the partition with workers, the slowest call that the report counts as clear of the fault took 609 s, which is untraced.
 These are the trials of earlier builds:
 
 | Scenario | Trials | Result | The fourth release |
