@@ -43,8 +43,8 @@ func (d *distant) carry(span time.Duration, rate float64, way time.Duration) {
 			d.ends = append(d.ends, d.now.Add(way+time.Duration(d.random.Int64N(int64(way/5)))))
 		}
 		slices.SortFunc(d.ends, time.Time.Compare)
-		block := d.receipts(way)
-		if err := cmp.Or(d.observe(block, reading{passed: len(d.held)}, d.now), d.countOutcomes(block, d.now)); err != nil {
+		block, own := d.receipts(way), reading{passed: len(d.held)}
+		if err := cmp.Or(d.observe(block, own, d.now), d.countOutcomes(block, d.now)); err != nil {
 			d.Fatal(err)
 		}
 		d.held = nil
