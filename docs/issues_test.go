@@ -28,3 +28,13 @@ func TestTheKnownIssuesInBoldAreThoseThatTestsShow(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReadmeHasTheKnownIssuesThatAreCriticalOrHigh(t *testing.T) {
+	grave, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Medium")
+	_, table, _ := strings.Cut(read(t, "../README.md"), "| Issue | What to do |")
+	table, _, _ = strings.Cut(table, "\n\n")
+	want, got := found(`(?m)^- \*\*(.+?)\.?\*\*`, grave), found(`(?m)^\| (.+?) \|`, table)
+	if !slices.Equal(got, want) {
+		t.Errorf("the README's table has\n%s\n\nand should have\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
