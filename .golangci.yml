@@ -158,6 +158,7 @@ linters:
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport/rpc$
             - tidewater.example/ferry/internal/transport/failover
+            - tidewater.example/ferry/internal/transport/issuers
             - tidewater.example/ferry/internal/transport/pace
             - tidewater.example/ferry/internal/transport/wake
         connect:

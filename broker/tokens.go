@@ -37,7 +37,7 @@ func grantsOf(r *registry.Registry) grants {
 	for i, token := range r.Tokens {
 		id, g := txn.TokenIDOf(token.Hash), grant{&r.Tokens[i], map[string]bool{}, originOf(token.Name)}
 		for _, service := range token.Services {
-			g.services[service] = true
+			g.services[service] = !token.ReadOnly
 		}
 		all[id] = append(all[id], g)
 	}
@@ -94,7 +94,8 @@ func (b *Block) noteWithdrawal(next *registry.Registry) {
 		return
 	}
 	kept := grantsOf(next)
-	next.TokensWithdrawn = slices.ContainsFunc(next.Tokens, func(t registry.Token) bool { return t.ExpiresMs != 0 }) ||
+	limited := func(t registry.Token) bool { return t.ExpiresMs != 0 || t.ReadOnly }
+	next.TokensWithdrawn = slices.ContainsFunc(next.Tokens, limited) ||
 		slices.ContainsFunc(b.settings.Tokens, func(token registry.Token) bool {
 			left := kept[txn.TokenIDOf(token.Hash)]
 			return slices.ContainsFunc(token.Services, func(had string) bool {

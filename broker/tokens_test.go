@@ -73,3 +73,23 @@ func TestABatchThatNamesNoTokensRunsOnlyUntilOneIsWithdrawnR25(t *testing.T) {
 		f.equal(refused[0].RetryAfter, f.a.Env.Interval)
 	}
 }
+
+func TestATokenThatMayOnlyReadActsAsNoServiceR25(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	login := registry.OIDCLogin("https://id.example.com", "audit")
+	token := registry.Token{Name: "audit", Hash: login.Hash(), Login: login, Services: []string{"*"}}
+	under := func() []byte {
+		key := brokertest.Key("gateway")
+		batch := txn.Batch{
+			Session: txn.NewSession(identity.Public(key), time.Now()), Sequence: 1, Ops: f.calls(0, "ok"),
+			Tokens: []txn.TokenID{txn.TokenIDOf(token.Hash)},
+		}
+		return batch.Sign(txn.Target{Network: brokertest.Network, Ledger: "a"}, key)
+	}
+	f.admin(f.a, registry.Change{SetToken: &token})
+	f.codes(f.resultsOf(under()), event.Saved)
+	token.ReadOnly = true
+	f.admin(f.a, registry.Change{SetToken: &token})
+	f.codes(f.resultsOf(under()), event.Rejected)
+	f.codes(f.a.Do(f.calls(0, "ok")...), event.Rejected)
+}

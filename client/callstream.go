@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -76,7 +77,7 @@ func (l *pipeline) stream(ctx context.Context, a *attempt) (err error) {
 		defer close(sending)
 		c.send(ctx)
 	}()
-	err = c.receive()
+	err = c.receive(ctx)
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent
 	}
@@ -137,13 +138,16 @@ func (c *callStream) hold(ctx context.Context) {
 	}
 }
 
-func (c *callStream) receive() error {
+func (c *callStream) receive(ctx context.Context) error {
 	for {
 		res, err := c.wire.Receive()
 		if err != nil {
 			return err
 		}
 		c.pace.Learn(time.Now(), res.Plan)
+		if slices.ContainsFunc(res.Answers, badToken) && c.client.credentials.renewedSince(ctx, c.attempt) {
+			return errRenewed
+		}
 		if err := c.settle(res.Answers); err != nil {
 			return err
 		}

@@ -9,6 +9,8 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,14 +25,23 @@ import (
 type Gateway struct {
 	// Address is host:port.
 	Address string
-	Key     ed25519.PublicKey
+	// Key is nil for a gateway, or a proxy before it, that has a certificate from the Config's Authorities.
+	Key ed25519.PublicKey
 }
 
 // Config says which ledger to use, and as whom.
 type Config struct {
 	// Gateways are those of one ledger. The first is used until it fails.
 	Gateways []Gateway
-	Token    string
+	// Token never changes. A client needs it, a TokenSource or a Certificate.
+	Token string
+	// TokenSource takes the place of Token if that is renewed. It is asked before each request, from many goroutines,
+	// so it should keep a token until that nears its end. Requests and streams outlast a token that expires.
+	TokenSource func(context.Context) (string, error)
+	// Certificate gives the client certificate for each new connection. A token, if there is one, says who the app is.
+	Certificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
+	// Authorities vouch for the Gateways that have no Key.
+	Authorities *x509.CertPool
 	// Patience is how long a gateway that is alive may leave a request unanswered before the request goes to the
 	// next. It doubles while nothing is answered, so a ledger with slow finality still works, and quick answers
 	// bring it back. It is 10 seconds if zero. A gateway that hangs is left within half a second, whatever this says.
@@ -50,9 +61,10 @@ const (
 
 // Client is safe for concurrent use. Concurrent calls share one stream.
 type Client struct {
-	gateways  *failover.Set
-	documents documentLinks
-	patience  time.Duration
+	gateways    *failover.Set
+	documents   documentLinks
+	patience    time.Duration
+	credentials *credentials
 	// heard is the last block that the app has been told of.
 	heard atomic.Uint64
 
@@ -75,13 +87,17 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience <= 0 {
 		cfg.Patience = defaultPatience
 	}
-	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
+	credentials, err := credentialsOf(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("client: %w", err)
+	}
+	c := &Client{patience: cfg.Patience, credentials: credentials, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
 	c.pending.turn = make(chan struct{}, 1)
 	for _, set := range []**failover.Set{&c.gateways, &c.documents.Set} {
 		var links []failover.Link
 		for _, gateway := range cfg.Gateways {
-			link, err := failover.Dial(gateway.Address, gateway.Key, cfg.Token)
+			link, err := credentials.Dial(gateway.Address, gateway.Key)
 			if err != nil {
 				return nil, fmt.Errorf("client: %w", err)
 			}
@@ -121,6 +137,8 @@ type attempt struct {
 	patience, leastPatience time.Duration
 	silence                 *time.Timer
 	heard                   bool
+	// renewals is the client's count when the attempt began.
+	renewals uint64
 }
 
 // took notes the wait for an answer. A stream may last for months, and must not keep the patience of each outage.
@@ -152,6 +170,7 @@ func (c *Client) retryAt(ctx context.Context, gateways *failover.Set, try func(c
 			Visit:         visit,
 			patience:      patience,
 			leastPatience: c.patience,
+			renewals:      c.credentials.renewals.Load(),
 			silence:       time.AfterFunc(patience, func() { visit.End(errSilent) }),
 		}
 		err := try(tryCtx, a)
@@ -166,7 +185,7 @@ func (c *Client) retryAt(ctx context.Context, gateways *failover.Set, try func(c
 			break
 		}
 		failure := failureOf(err)
-		if !transient(err, failure) {
+		if !c.credentials.mayRetry(ctx, a, err, failure) {
 			return explain(err, failure)
 		}
 		last, patience = err, a.patience

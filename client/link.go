@@ -15,8 +15,15 @@ type Link struct {
 }
 
 // Dial returns a link, which connects when first used.
-func Dial(gateway Gateway, token string) (*Link, error) {
-	link, err := failover.Dial(gateway.Address, gateway.Key, token)
+func Dial(gateway Gateway, token string) (*Link, error) { return Config{Token: token}.Dial(gateway) }
+
+// Dial returns a link that has the Config's credentials.
+func (cfg Config) Dial(gateway Gateway) (*Link, error) {
+	credentials, err := credentialsOf(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("client: %w", err)
+	}
+	link, err := credentials.Dial(gateway.Address, gateway.Key)
 	if err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}

@@ -18,7 +18,6 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -43,14 +42,22 @@ type grant struct {
 	services map[string]bool
 	all      bool
 	// only is the token's service, if it has just one.
-	only string
+	only     string
+	readOnly bool
+	life     context.Context
+	close    context.CancelCauseFunc
+	// until is set in the copy of a request that came with an OIDC token or a certificate.
+	until time.Time
+	*shares
+}
+
+// shares are what all of a token's requests have in common.
+type shares struct {
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
 	// waits has its part for each peer, as an *atomic.Int64.
 	waits sync.Map
 	held  submit.Usage
-	life  context.Context
-	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
 	// reads has one for each of its reads in turn, and archiveReads for each look-up that waits for the archive.
@@ -66,15 +73,15 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 		next.services[service.Name] = &service
 	}
 	for _, token := range r.Tokens {
-		t := next.grants[token.Hash]
+		t := next.grants[token.Credential()]
 		if t == nil {
-			t = &grant{
-				ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads),
-				reads: make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
-			}
+			t = &grant{ledger: g.name, services: map[string]bool{}, readOnly: token.ReadOnly, shares: &shares{
+				historyReads: make(chan struct{}, maxHistoryReads), reads: make(chan struct{}, maxTokenReads),
+				archiveReads: make(chan struct{}, maxTokenArchiveReads),
+			}}
 			t.held.Token = txn.TokenIDOf(token.Hash)
 			t.life, t.close = context.WithCancelCause(context.Background())
-			next.grants[token.Hash] = t
+			next.grants[token.Credential()] = t
 		}
 		for _, service := range token.Services {
 			t.services[service], t.only = true, service
@@ -89,7 +96,8 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 		before = old.grants
 	}
 	for hash, old := range before {
-		if t := next.grants[hash]; t != nil && maps.Equal(t.services, old.services) {
+		if t := next.grants[hash]; t != nil && maps.Equal(t.services, old.services) && t.readOnly == old.readOnly &&
+			t.held.Token == old.held.Token {
 			next.grants[hash] = old
 		}
 	}
@@ -108,7 +116,12 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 
 // ended returns the error for a request whose grant is over. Cancellation reaches a request's context a
 // moment later, so whatever acts for a long-lived request asks here first.
-func (t *grant) ended() error { return context.Cause(t.life) }
+func (t *grant) ended() error {
+	if t.life.Err() == nil && !t.until.IsZero() && !time.Now().Before(t.until) {
+		return errLoginExpired
+	}
+	return context.Cause(t.life)
+}
 
 func (t *grant) covers(service string) bool { return t.all || t.services[service] }
 
@@ -185,13 +198,21 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
+		if !t.until.IsZero() {
+			defer time.AfterFunc(time.Until(t.until), cancel).Stop()
+		}
 
 		body := quota.UploadOf(ctx)
 		stream = body.Meter(stream, &t.uploads)
 		if unaryReads[spec.Procedure] {
 			stream = g.recheckedStream(ctx, stream)
 		}
-		err := next(ctx, spec, stream)
+		var err error
+		if t.readOnly && !forReaders[spec.Procedure] {
+			err = cause.Error(onlyReads())
+		} else {
+			err = next(ctx, spec, stream)
+		}
 		if late := g.recheck(ctx, spec, err); late != nil {
 			return late
 		}
@@ -235,25 +256,24 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 			"ledger %s is under rules %d, which this release does not serve: see docs/operate/upgrades.md",
 			g.name, rules))
 	}
-	info, _ := connect.CallInfoForServerContext(ctx)
-	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		// Not counted: this is how doctor and the console probe a gateway.
-		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "send the header Authorization: Bearer TOKEN")
+	caller, failure := g.identify(ctx)
+	if failure != nil {
+		return nil, failure
 	}
-	hash, level := registry.Key(identity.HashToken(token)), g.level
-	if g.access.Load().grants[hash] == nil {
+	level := g.level
+	if t, _ := g.access.Load().grantFor(caller, g.name); t == nil {
 		level = g.levelNow
 	}
 	if failure := level(ctx); failure != nil {
 		return nil, failure
 	}
-	t := g.access.Load().grants[hash]
+	t, problem := g.access.Load().grantFor(caller, g.name)
 	if t == nil {
-		if g.metrics.badTokens.Inc(); g.access.Load().expired[hash] {
-			return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")
-		}
-		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)
+		g.metrics.badTokens.Inc()
+		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "%s", problem)
+	}
+	if !caller.Until.IsZero() {
+		t = t.endingAt(caller.Until)
 	}
 	return t, nil
 }

@@ -25,7 +25,9 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 		}})
 		e := &entries[len(entries)-1]
 		e.Op.Service, e.Failure = t.service(call.From)
-		if e.Failure == nil {
+		if t.readOnly {
+			e.Failure = onlyReads()
+		} else if e.Failure == nil {
 			e.Op.Body, e.Failure = content.Body(call.Payload, call.Text, call.Json)
 		}
 		lane := call.Lane

@@ -31,7 +31,7 @@ func (g *gateway) install(later *registry.Registry) {
 	var ends []int64
 	for _, token := range e.latest.Tokens {
 		if token.Expired(nowMs) {
-			expired[token.Hash] = true
+			expired[token.Credential()] = true
 			continue
 		}
 		if live.Tokens = append(live.Tokens, token); token.ExpiresMs != 0 {

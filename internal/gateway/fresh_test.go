@@ -47,8 +47,10 @@ func (n nodeAt) Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsR
 func asAnyService(t *testing.T, g *gateway) context.Context {
 	g.access.Store(&access{})
 	return context.WithValue(t.Context(), grantKey{}, &grant{
-		ledger: g.name, all: true, life: t.Context(), historyReads: make(chan struct{}, 1),
-		reads: make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
+		ledger: g.name, all: true, life: t.Context(), shares: &shares{
+			historyReads: make(chan struct{}, 1),
+			reads:        make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
+		},
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/gateway/login"
 	"tidewater.example/ferry/internal/gateway/offer"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
@@ -49,6 +50,8 @@ type Config struct {
 	// Listener is closed when Run returns.
 	Listener net.Listener
 	Front    front.Options
+	// Logins is nil if the gateway takes only secrets.
+	Logins *login.Checker
 	// Documents is nil if the member has no store for them.
 	Documents blob.Store
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
@@ -97,6 +100,7 @@ type gateway struct {
 	awaited                  quota.Allowance
 	leveling                 leveling
 	expiry                   expiry
+	logins                   *login.Checker
 	submitter                *submit.Submitter
 	feed                     *feed.Feed
 	replay                   *feed.Replay
@@ -115,7 +119,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
 		limits: cfg.Limits, pageWait: answerWait, waiters: await.New(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
-		lagging: wake.NewSignal(), explain: func(string) {},
+		lagging: wake.NewSignal(), explain: func(string) {}, logins: cmp.Or(cfg.Logins, new(login.Checker)),
 	}
 	g.stint.Store(newStint())
 	if cfg.Explain != nil {
@@ -137,6 +141,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
+	cfg.Front.AskCertificate = cfg.Logins != nil && cfg.Logins.TakesCertificates()
 	server, err := front.New(cfg.Front, cfg.Key, log, cfg.Metrics)
 	if err != nil {
 		return err
@@ -172,9 +177,10 @@ func Run(ctx context.Context, cfg Config) error {
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
 	wrap := func(api http.Handler) http.Handler {
-		api = documents.WithPlainHTTP(services, api)
+		api = g.logins.WithCertificates(documents.WithPlainHTTP(services, api))
 		return withInterrupt(g.offers.WithArrivals(quota.WithUploads(&g.uploads, api)))
 	}
+	group.Go(func() error { g.logins.Run(running); return nil })
 	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })

@@ -33,6 +33,8 @@ type Options struct {
 	PreferCertificate bool
 	// Origins are the web sites whose pages may call the gateway.
 	Origins []string
+	// AskCertificate has clients asked for theirs.
+	AskCertificate bool
 }
 
 // Server serves one gateway.
@@ -54,7 +56,7 @@ func New(options Options, key ed25519.PrivateKey, log *slog.Logger, metrics prom
 	}
 	config := rpcserver.ServerConfig{
 		Key: key, Host: options.Host, Anonymous: true, MaxMessageBytes: MaxRequestBytes, Logger: log,
-		Options: []connecthttp.Option{content.Codecs()}, Streams: MaxStreams,
+		Options: []connecthttp.Option{content.Codecs()}, Streams: MaxStreams, AskCertificate: options.AskCertificate,
 	}
 	if options.PreferCertificate && options.CertificateFile == "" {
 		return nil, errors.New("--prefer-certificate needs --certificate")

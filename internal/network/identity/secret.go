@@ -94,10 +94,11 @@ func SyncDir(path string) error {
 
 // Kubernetes and systemd give a secret to a group that is the process's alone. One that they present has
 // presentedMode. Each file of a volume that Kubernetes mounts has volumeMode, in a directory that passes its group on.
-const presentedMode, volumeMode = 0o440, 0o660
+// A service account's token has tokenMode there.
+const presentedMode, volumeMode, tokenMode = 0o440, 0o660, 0o640
 
 func isPrivate(path string, mode fs.FileMode) bool {
-	if mode == volumeMode {
+	if mode == volumeMode || mode == tokenMode {
 		dir, err := os.Stat(filepath.Dir(path))
 		return err == nil && dir.Mode()&fs.ModeSetgid != 0
 	}

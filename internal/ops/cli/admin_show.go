@@ -83,13 +83,20 @@ func writeRegistry(w io.Writer, r *registry.Registry, traits netfile.Traits) {
 	for _, s := range r.Services {
 		fmt.Fprintf(w, "%s\t%s\t%v\t%s\n", s.Name, s.Contract, s.StallLimit(), strings.Join(s.Callers, " "))
 	}
-	fmt.Fprintln(w, "\nTOKEN\tSERVICES\tEXPIRES")
+	fmt.Fprintln(w, "\nTOKEN\tSERVICES\tEXPIRES\tMAY\tLOGIN")
 	for _, t := range r.Tokens {
 		expires := "never"
 		if t.ExpiresMs != 0 {
 			expires = time.UnixMilli(t.ExpiresMs).UTC().Format(time.RFC3339)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\n", t.Name, strings.Join(t.Services, " "), expires)
+		may, login := "act", inspect.Data(t.Login).Printable()
+		if t.ReadOnly {
+			may = "read"
+		}
+		if _, has := t.Secret(); has {
+			login = "secret"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Services, " "), expires, may, login)
 	}
 	fmt.Fprintln(w, "\nPEER\tTRUST ROOT\tPAIR CALLS OUT/IN\tROUTE CALLS OUT/IN\tSTANDING")
 	for _, p := range r.Peers {

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/issuers"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -21,7 +25,7 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		Use:   "create LEDGER NAME --services SERVICE,...",
 		Short: "Make a token, or change the services of one",
 		Long: "Make a token, or change the services of one. The secret goes to a file that only you can read; the " +
-			"ledger learns only its hash.",
+			"ledger learns only its hash. A token for an OIDC subject or a client certificate has no secret.",
 		Args: Arguments(2, 2),
 	}
 	services := cmd.Flags().StringSlice("services", nil, "the services that its holder may act as, or * for all")
@@ -36,8 +40,12 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		expiresMs, err = parseExpiry(text)
 		return err
 	})
+	readOnly := cmd.Flags().Bool("read-only", false,
+		"let it only read what its services may (default as it was, or else false)")
+	loginOf := tokenLoginFlags(cmd)
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if err := netfile.CheckName(args[1]); err != nil {
+		login, err := loginOf()
+		if err = errors.Join(err, netfile.CheckName(args[1])); err != nil {
 			return usageError{err}
 		}
 		if len(*services) == 0 {
@@ -45,6 +53,10 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		}
 		path := s.layout().Token(args[0], args[1])
 		command := admin.Command{Name: "token " + args[1], Arguments: fmt.Sprintln(*services, hash, expires)}
+		limits := cmd.Flags().Changed("read-only")
+		if limits || login != "" {
+			command.Arguments += fmt.Sprintln(limits, *readOnly, login)
+		}
 		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
 			edit := func(r *registry.Registry) (token registry.Token, err error) {
 				for _, name := range *services {
@@ -52,19 +64,28 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 						return token, fmt.Errorf("ledger %s has no service %q", args[0], name)
 					}
 				}
-				if hash == (identity.TokenHash{}) {
-					hash, err = tokenFor(path, r.Token(args[1]))
+				old := cmp.Or(r.Token(args[1]), new(registry.Token))
+				token = registry.Token{
+					Name: args[1], Services: *services, Login: login, ExpiresMs: *cmp.Or(expiresMs, &old.ExpiresMs),
+					ReadOnly: *readOnly || !limits && old.ReadOnly,
 				}
-				token = registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}
-				if expiresMs != nil {
-					token.ExpiresMs = *expiresMs
-				} else if old := r.Token(args[1]); old != nil {
-					token.ExpiresMs = old.ExpiresMs
+				if given := login != "" || hash != (identity.TokenHash{}); !given {
+					if _, has := old.Secret(); has {
+						hash, err = tokenFor(path, r.Token(args[1]))
+					} else {
+						token.Login = old.Login
+					}
+				}
+				if token.Hash = registry.Key(hash); token.Login == "" && token.ReadOnly {
+					token.Login = registry.SecretLogin(token.Hash)
+				}
+				if token.Login != "" {
+					token.Hash = token.Login.Hash()
 				}
 				return token, err
 			}
 			token, done, err := client.SetToken(ctx, command, edit)
-			hash := identity.TokenHash(token.Hash)
+			hash := identity.TokenHash(token.Credential())
 			if err == nil && holdsToken(path+identity.PendingSuffix, hash) {
 				err = identity.Confirm(path)
 			}
@@ -80,6 +101,34 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 			return done.Height, command.Finish(s.layout(), args[0])
 		})
 	})
+}
+
+// tokenLoginFlags adds the flags that give a token a login in the place of a secret.
+func tokenLoginFlags(cmd *cobra.Command) func() (registry.Login, error) {
+	flags := cmd.Flags()
+	issuer := flags.String("oidc-issuer", "", "give it to whoever has a token from the issuer with this `URL`")
+	subject := flags.String("oidc-subject", "", "the `subject`, or sub, that such a token must have")
+	name := flags.String("certificate-name", "",
+		"give it to whoever has a client certificate with this `name`: DNS:…, URI:…, email:… or CN:…")
+	cmd.MarkFlagsRequiredTogether("oidc-issuer", "oidc-subject")
+	cmd.MarkFlagsMutuallyExclusive("hash", "oidc-issuer", "certificate-name")
+	return func() (registry.Login, error) {
+		kind, value, _ := strings.Cut(*name, ":")
+		switch {
+		case flags.Changed("oidc-issuer"):
+			if err := issuers.CheckURL(*issuer); err != nil {
+				return "", fmt.Errorf("--oidc-issuer: %w", err)
+			} else if *subject == "" {
+				return "", errors.New("--oidc-subject is empty")
+			}
+			return registry.OIDCLogin(*issuer, *subject), nil
+		case !flags.Changed("certificate-name"):
+			return "", nil
+		case value == "" || !slices.Contains([]string{"DNS", "URI", "email", "CN"}, kind):
+			return "", errors.New("--certificate-name must start with DNS:, URI:, email: or CN:")
+		}
+		return registry.CertificateLogin(*name), nil
+	}
 }
 
 // parseExpiry gives zero for never.
@@ -111,7 +160,7 @@ func tokenFor(path string, registered *registry.Token) (identity.TokenHash, erro
 		token, err := identity.LoadToken(pending)
 		return identity.HashToken(token), err
 	}
-	hash := identity.TokenHash(registered.Hash)
+	hash := identity.TokenHash(registered.Credential())
 	if !netfile.Has(path) || holdsToken(path+identity.PendingSuffix, hash) {
 		return hash, nil
 	}

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
@@ -29,7 +26,7 @@ const restartTime = time.Second
 func (a *app) appCommand(
 	cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error,
 ) *cobra.Command {
-	tokenFile := tokenFlag(cmd)
+	credentials := credentialFlags(cmd)
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
 	cmd.GroupID = GroupInspect
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -37,11 +34,11 @@ func (a *app) appCommand(
 		if err != nil {
 			return err
 		}
-		token, err := a.appToken(ledger, *tokenFile)
+		cfg, err := credentials.config(cmd, a.layout(), ledger)
 		if err != nil {
 			return err
 		}
-		c, err := client.Open(a.layout().File, ledger.Name, token)
+		c, err := client.New(cfg)
 		if err != nil {
 			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
 		}
@@ -50,9 +47,10 @@ func (a *app) appCommand(
 		defer cancel()
 		restarting, stop := context.WithTimeout(ctx, restartTime)
 		defer stop()
-		_, err = patiently(restarting, func() (any, error) { return nil, reach(ctx, ledger.Gateways, token) })
+		_, err = patiently(restarting, func() (any, error) { return nil, reach(ctx, cfg) })
 		if connect.CodeOf(err) == connect.CodeUnauthenticated {
-			return hint.Next(err, "give a token of %s with --token-file or $FERRY_TOKEN", ledger.Name)
+			return hint.Next(err,
+				"give a token of %s with --token-file or $FERRY_TOKEN, or see docs/operate/logins.md", ledger.Name)
 		} else if err != nil {
 			return a.unread(fmt.Errorf("no gateway of ledger %s answers: %w", ledger.Name, err))
 		}
@@ -61,23 +59,10 @@ func (a *app) appCommand(
 	return cmd
 }
 
-func tokenFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("token-file",
-		"", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
-}
-
-func (a *app) appToken(ledger *netfile.Ledger, file string) (string, error) {
-	if token := os.Getenv("FERRY_TOKEN"); token != "" && file == "" {
-		return token, nil
-	}
-	token, err := identity.LoadToken(cmp.Or(file, a.layout().Token(ledger.Name, netfile.AppToken)))
-	return token, hint.Next(err,
-		"give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
-}
-
 // reach returns nil as soon as one gateway takes the token. The client would wait patiently for that,
 // which suits an app but not a person who has forgotten `ferry up`.
-func reach(ctx context.Context, gateways []netfile.Gateway, token string) error {
+func reach(ctx context.Context, cfg client.Config) error {
+	gateways := cfg.Gateways
 	ctx, cancel := context.WithTimeout(ctx, inspect.ReadTimeout)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -85,7 +70,7 @@ func reach(ctx context.Context, gateways []netfile.Gateway, token string) error 
 	answers := make(chan error, len(gateways))
 	for _, gateway := range gateways {
 		asking.Go(func() {
-			link, err := client.Dial(client.Gateway{Address: gateway.Address, Key: gateway.Key[:]}, token)
+			link, err := cfg.Dial(gateway)
 			if err == nil {
 				defer link.Close()
 				_, err = link.Info(ctx, &ferryv1.InfoRequest{})

@@ -30,7 +30,7 @@ func (a *app) connectorCommand(
 	run func(context.Context, connect.Config, *netfile.Network, *netfile.Ledger) error,
 ) *cobra.Command {
 	var cfg connect.Config
-	tokenFile := tokenFlag(cmd)
+	credentials := credentialFlags(cmd)
 	cmd.Flags().Uint64Var(&cfg.FromBlock, "from-block", 0,
 		"the first `block` that is not yet applied, if the connector has no record of the service's calls")
 	cmd.Flags().IntVar(&cfg.Connections, "connections", connections, "how many pairs to work on at once")
@@ -47,7 +47,7 @@ func (a *app) connectorCommand(
 		if err != nil {
 			return err
 		}
-		token, err := a.appToken(ledger, *tokenFile)
+		app, err := credentials.config(cmd, a.layout(), ledger)
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func (a *app) connectorCommand(
 		launch.ReportReady(server.Address())
 		cfg.Service, cfg.Ready = args[0], server.SetReady
 		cfg.Gauges = lagGauges(server.Registry)
-		cfg.Open = func() (*client.Client, error) { return client.Open(a.layout().File, ledger.Name, token) }
+		cfg.Open = func() (*client.Client, error) { return client.New(app) }
 		return run(cmd.Context(), cfg, network, ledger)
 	})
 	return cmd

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,13 @@ func (a *app) gatewayCommand() *cobra.Command {
 		"let pages from these `origins` call the gateway, such as https://app.example.com")
 	cmd.Flags().StringVar(&config.Documents, "documents", os.Getenv("FERRY_DOCUMENTS"),
 		"keep documents in this `bucket` or directory, as the ledger's other gateways do; also set by $FERRY_DOCUMENTS")
+	cmd.Flags().StringSliceVar(&config.Logins.Issuers, "oidc-issuer",
+		strings.FieldsFunc(os.Getenv("FERRY_OIDC_ISSUER"), func(r rune) bool { return r == ',' || r == ' ' }),
+		"take OIDC tokens from the issuers at these `URLs`; also set by $FERRY_OIDC_ISSUER")
+	cmd.Flags().StringVar(&config.Logins.Audience, "oidc-audience", os.Getenv("FERRY_OIDC_AUDIENCE"),
+		"the `audience` that those tokens must name; also set by $FERRY_OIDC_AUDIENCE")
+	cmd.Flags().StringVar(&config.Logins.AuthorityFile, "client-authority", os.Getenv("FERRY_CLIENT_AUTHORITY"),
+		"take client certificates from the authorities in this PEM `file`; also set by $FERRY_CLIENT_AUTHORITY")
 	cmd.MarkFlagsRequiredTogether("certificate", "certificate-key")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,7 +58,7 @@ func (a *app) traceCommand() *cobra.Command {
 		ledger, service, _ := strings.Cut(*from, "/")
 		keyless := service != "" && !netfile.Has(a.layout().AdminKey(ledger))
 		switch {
-		case !cmd.Flags().Changed("token-file") && (!keyless || os.Getenv("FERRY_TOKEN") == ""):
+		case !slices.ContainsFunc(loginFlags, cmd.Flags().Changed) && (!keyless || os.Getenv("FERRY_TOKEN") == ""):
 			return asOperator(cmd, args)
 		case service == "":
 			return usageError{errors.New("with a token, name its service as --from LEDGER/SERVICE")}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/gateway/login"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -38,6 +39,10 @@ func runGateway(ctx context.Context, p *process) error {
 	if err != nil {
 		return hint.Next(err, "check --documents, and see docs/apps/documents.md")
 	}
+	logins, err := login.New(ctx, p.Logins, p.Logger)
+	if err != nil {
+		return hint.Next(err, "correct that setting, as docs/operate/logins.md describes")
+	}
 	err = gateway.Run(ctx, gateway.Config{
 		Network: p.Network.Name, Ledger: l.Name,
 		Nodes:      ofNodes(p, func(place netfile.Process) []ledger.Node { return ledger.NodesOf(place.Ledger) }),
@@ -47,7 +52,7 @@ func runGateway(ctx context.Context, p *process) error {
 			Host: p.Host, CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile,
 			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
 		},
-		Limits: limits, Witness: witnessOf(p), Documents: documents,
+		Limits: limits, Witness: witnessOf(p), Documents: documents, Logins: logins,
 		Ready: p.Ready, Explain: p.Waiting, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {

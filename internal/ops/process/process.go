@@ -22,6 +22,7 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/gateway/login"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -61,6 +62,7 @@ type Config struct {
 	CertificateFile, CertificateKeyFile string
 	PreferCertificate                   bool
 	Origins                             []string
+	Logins                              login.Options
 }
 
 // A runner runs one role until ctx ends, and then returns nil.

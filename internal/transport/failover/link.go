@@ -3,6 +3,8 @@ package failover
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,7 +13,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
@@ -32,32 +33,65 @@ type Conn interface {
 	Close()
 }
 
+// Credentials say how an app and its gateways know each other.
+type Credentials struct {
+	// Token, if set, gives each request's, as CleanToken returns it.
+	Token func(context.Context) (string, error)
+	// Certificate, if set, gives each connection's.
+	Certificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
+	// Authorities, if set, vouch for the gateways that have no key.
+	Authorities *x509.CertPool
+}
+
+// CleanToken returns a token as it can be sent.
+func CleanToken(token string) (string, error) {
+	token = strings.TrimSpace(token)
+	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", errors.New("the token is empty, or is not one word of ASCII")
+	}
+	return token, nil
+}
+
 // Dial returns a link with the gateway's key pinned and the token attached. It connects when first used.
 func Dial(address string, key ed25519.PublicKey, token string) (Link, error) {
-	if len(key) != ed25519.PublicKeySize {
+	token, err := CleanToken(token)
+	if err != nil {
+		return Link{}, err
+	}
+	return Credentials{Token: func(context.Context) (string, error) { return token, nil }}.Dial(address, key)
+}
+
+// Dial returns a link, which connects when first used.
+func (c Credentials) Dial(address string, key ed25519.PublicKey) (Link, error) {
+	config := rpc.ClientConfig{
+		Address: address, Ping: pingAfter, Certificate: c.Certificate,
+		ByAuthority: key == nil && c.Authorities != nil, Authorities: c.Authorities,
+	}
+	if len(key) != ed25519.PublicKeySize && !config.ByAuthority {
 		return Link{}, fmt.Errorf("the key of gateway %s has %d bytes, not %d", address, len(key),
 			ed25519.PublicKeySize)
 	}
-	token = strings.TrimSpace(token)
-	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return Link{}, errors.New("the token is empty, or is not one word of ASCII")
+	copy(config.Server[:], key)
+	if c.Token != nil {
+		config.Interceptors = []connect.ClientInterceptor{c.authorize}
 	}
-	header := "Bearer " + token
-	authorize := func(next connect.ClientFunc) connect.ClientFunc {
-		return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
-			info, _ := connect.CallInfoForClientContext(ctx)
-			info.RequestHeader().Set("Authorization", header)
-			return next(ctx, spec)
-		}
-	}
-	conn, err := rpc.NewClient(rpc.ClientConfig{
-		Address: address, Server: identity.PublicKey(key), Ping: pingAfter,
-		Interceptors: []connect.ClientInterceptor{authorize},
-	})
+	conn, err := rpc.NewClient(config)
 	if err != nil {
 		return Link{}, fmt.Errorf("gateway %s: %w", address, err)
 	}
 	return Link{
 		ferryv1connect.NewGatewayServiceClient(conn.Client), conn, ferryv1connect.NewDocumentServiceClient(conn.Client),
 	}, nil
+}
+
+func (c Credentials) authorize(next connect.ClientFunc) connect.ClientFunc {
+	return func(ctx context.Context, spec connect.Spec) (connect.ClientStream, error) {
+		token, err := c.Token(ctx)
+		if err != nil {
+			return nil, err
+		}
+		info, _ := connect.CallInfoForClientContext(ctx)
+		info.RequestHeader().Set("Authorization", "Bearer "+token)
+		return next(ctx, spec)
+	}
 }

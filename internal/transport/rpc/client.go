@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,11 @@ type ClientConfig struct {
 	Server identity.PublicKey
 	// AnyServer takes the place of Server in a mux client whose caller checks the answers in another way.
 	AnyServer bool
+	// ByAuthority has an HTTP client check the server's name in place of its key.
+	ByAuthority bool
+	Authorities *x509.CertPool
+	// Certificate, if set, gives an HTTP client's for each connection.
+	Certificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
 	// Key is who the client is. It is nil for apps, which show a token.
 	Key ed25519.PrivateKey
 	// Ping is the silence after which the server's process is probed; one that stays silent as long
@@ -120,7 +126,11 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.NextProtos = []string{"h2", PinningProtocol}
+	tlsConfig.NextProtos, tlsConfig.GetClientCertificate = []string{"h2", PinningProtocol}, config.Certificate
+	if config.ByAuthority {
+		tlsConfig.NextProtos, tlsConfig.RootCAs = []string{"h2"}, config.Authorities
+		tlsConfig.InsecureSkipVerify, tlsConfig.VerifyConnection = false, nil
+	}
 	ping := cmp.Or(config.Ping, defaultPing)
 	conns := &connections{
 		open: map[*clientConn]struct{}{}, silence: ping + min(ping, socket.CutTimeout), made: time.Now(),

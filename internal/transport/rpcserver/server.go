@@ -43,6 +43,8 @@ type ServerConfig struct {
 	// Anonymous is for gateways: the server asks for no client certificate, and speaks HTTP/1.1 beside
 	// HTTP/2. Other servers speak package mux's format beside HTTP/2.
 	Anonymous bool
+	// AskCertificate has an anonymous server ask for one all the same. Its handlers must check it.
+	AskCertificate bool
 	// Streams, if set, is how many requests one HTTP/2 connection may have at once.
 	Streams int
 	// MaxMessageBytes bounds each request message. Zero means rpc.DefaultMaxMessageBytes.
@@ -101,7 +103,7 @@ func Hold(ctx context.Context) (release func()) {
 func Serve(ctx context.Context, listener net.Listener, services *connect.Server, config ServerConfig) error {
 	defer listener.Close()
 	services = wrapped(ctx, services)
-	tlsConfig, err := identity.ServerTLS(config.Key, config.Host, !config.Anonymous)
+	tlsConfig, err := identity.ServerTLS(config.Key, config.Host, !config.Anonymous || config.AskCertificate)
 	if err != nil {
 		return err
 	}

@@ -125,6 +125,9 @@ func (c Change) Rules() uint32 {
 	if c.Module != nil || c.ModulePart != nil {
 		return ModuleRules
 	}
+	if c.SetToken != nil && (c.SetToken.Login != "" || c.SetToken.ReadOnly) {
+		return LoginRules
+	}
 	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
 		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
 		return AdminRules

@@ -154,12 +154,15 @@ type Node struct {
 // Token lets an app use a gateway.
 type Token struct {
 	Name string `json:"name"`
-	// Hash is the SHA-256 of the token's text.
+	// Hash is the SHA-256 of the token's text, or else the hash of its Login.
 	Hash Key `json:"hash"`
 	// Services are those that the app may act as; "*" is all.
 	Services []string `json:"services"`
 	// ExpiresMs is the time from which it is refused, if it is not zero.
 	ExpiresMs int64 `json:"expires_ms,omitempty"`
+	Login     Login `json:"login,omitempty"`
+	// ReadOnly lets the app read what its services may, and act as none of them.
+	ReadOnly bool `json:"read_only,omitempty"`
 }
 
 // Expired reports whether the token is refused at a time.
@@ -167,7 +170,7 @@ func (t *Token) Expired(nowMs int64) bool { return t.ExpiresMs != 0 && nowMs >= 
 
 // Allows reports whether the token may act as the service.
 func (t *Token) Allows(service string) bool {
-	return slices.Contains(t.Services, service) || slices.Contains(t.Services, "*")
+	return !t.ReadOnly && (slices.Contains(t.Services, service) || slices.Contains(t.Services, "*"))
 }
 
 // entry is an element of one of the registry's lists.
@@ -212,7 +215,7 @@ func (t Token) validate() error {
 			return fmt.Errorf("service %.80q is neither a name nor *", service)
 		}
 	}
-	return nil
+	return t.validateLogin()
 }
 
 // Validate makes the checks that need neither contracts nor verifiers.
@@ -226,7 +229,7 @@ func (r *Registry) validateAfter(old *Registry) error {
 	return errors.Join(r.validateKeys(), r.validateKeyWindow(), validateMembers(old.Members, r.Members),
 		validateList("peer", old.Peers, r.Peers), validateList("service", old.Services, r.Services),
 		validateList("relay", old.Relays, r.Relays), validateList("gateway", old.Gateways, r.Gateways),
-		validateList("token", old.Tokens, r.Tokens))
+		validateList("token", old.Tokens, r.Tokens), validateLogins(old.Tokens, r.Tokens))
 }
 
 func validateList[T entry](what string, old, list []T) error {
