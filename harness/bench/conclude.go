@@ -55,7 +55,7 @@ func (p *part) conclude(own *findings) (*report.Report, error) {
 		for i, event := range other.Events {
 			// An episode is over when the last machine has done its share.
 			run.Events[i].EndUs = max(run.Events[i].EndUs, event.EndUs)
-			run.Events[i].Rejoin = max(run.Events[i].Rejoin, event.Rejoin)
+			run.Events[i].AddRejoins(event.Rejoins)
 			run.Events[i].Notes = append(run.Events[i].Notes, event.Notes...)
 			run.Events[i].AddLies(event.Lies)
 			// Each host asks the ledgers for the present carriers, and one may ask just after a takeover.
@@ -111,7 +111,7 @@ func (p *part) keep(result *report.Report) error {
 	text, err := json.MarshalIndent(result, "", "  ")
 	if err == nil {
 		err = errors.Join(os.WriteFile(filepath.Join(p.Keep, "report.json"), append(text, '\n'), 0o600),
-			p.record.Save(p.Keep))
+			result.SaveTraces(p.Keep), p.record.Save(p.Keep))
 	}
 	if err != nil {
 		return fmt.Errorf("keep the record in %s: %w", p.Keep, err)

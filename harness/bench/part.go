@@ -103,9 +103,11 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if err := p.drawLoad(); err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	if err := p.startNetwork(ctx); err != nil {
 		return nil, err
 	}
+	startUp := time.Since(began)
 	if err := p.deployModule(ctx); err != nil {
 		return nil, err
 	}
@@ -121,6 +123,7 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if err != nil {
 		return nil, err
 	}
+	own.Machine.StartUp = startUp
 	if err := p.injector.Heal(ctx); err != nil {
 		return nil, fmt.Errorf("end the faults, to read the ledgers: %w", err)
 	}

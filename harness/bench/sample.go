@@ -24,15 +24,18 @@ func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.S
 	steadiest := p.injector.Steadiest()
 	var shown shownProgress
 	var space testbed.Space
+	var stages map[string]testbed.Stages
 	for at := time.Duration(0); sleepUntil(ctx, start.Add(at)) == nil; {
+		late := time.Since(start) - at
 		sample := p.bed.Sample(at, false)
 		if len(edges) > 0 && edges[0] == at {
 			space = p.bed.Space(steadiest)
-			p.bed.CountDeliveries()
+			p.bed.AskNodes()
+			stages = p.bed.Stages()
 			counted := p.bed.Sample(at, false)
 			sample.Deliveries, sample.Duplicates, edges = counted.Deliveries, counted.Duplicates, edges[1:]
 		}
-		sample.Space = space
+		sample.Space, sample.Stages, sample.Late = space, stages, late
 		if samples = append(samples, sample); at%progressEvery == 0 {
 			shown = p.showProgress(shown, sample)
 		}
@@ -40,9 +43,9 @@ func (p *part) sample(ctx context.Context, start time.Time) (samples []testbed.S
 			at = min(at, edges[0])
 		}
 	}
-	p.bed.CountDeliveries()
+	p.bed.AskNodes()
 	last := p.bed.Sample(time.Since(start), true)
-	last.Space = p.bed.Space(steadiest)
+	last.Space, last.Stages = p.bed.Space(steadiest), p.bed.Stages()
 	return append(samples, last)
 }
 

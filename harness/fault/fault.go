@@ -43,9 +43,8 @@ type Event struct {
 	Absent []string
 	// Touched are the ledgers whose calls it could hold, or nil for all.
 	Touched []int
-	// Rejoin is the longest that a node which it restarted took to vote again, or scenario.Forever.
-	// It is 0 if it restarted no node.
-	Rejoin time.Duration
+	// Rejoins has how long each node that it restarted took to vote again, or scenario.Forever.
+	Rejoins map[string]time.Duration
 	// Lies counts those that it had this machine's nodes tell.
 	Lies  map[liar.Way]uint64
 	Notes []string

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"tidewater.example/ferry/harness/scenario"
@@ -16,7 +17,7 @@ func (in *Injector) awaitVotes(ctx context.Context, e *episode) {
 	}
 	_ = in.each(e.a.members(), func(p netfile.Process) error {
 		if p.Role == netfile.RoleLedger {
-			in.rejoined(e, in.untilVote(ctx, p, e.backAt))
+			in.rejoined(e, p.Name, in.untilVote(ctx, p, e.backAt))
 		}
 		return nil
 	})
@@ -31,8 +32,16 @@ func (in *Injector) untilVote(ctx context.Context, node netfile.Process, since t
 	return time.Since(since)
 }
 
-func (in *Injector) rejoined(e *episode, after time.Duration) {
+func (in *Injector) rejoined(e *episode, node string, after time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.events[e.number].Rejoin = max(in.events[e.number].Rejoin, after)
+	in.events[e.number].AddRejoins(map[string]time.Duration{node: after})
+}
+
+// AddRejoins adds to Rejoins.
+func (e *Event) AddRejoins(rejoins map[string]time.Duration) {
+	if e.Rejoins == nil {
+		e.Rejoins = map[string]time.Duration{}
+	}
+	maps.Copy(e.Rejoins, rejoins)
 }

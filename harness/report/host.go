@@ -13,6 +13,8 @@ type Machine struct {
 	Name string
 	// ClockOffset is how far its clock is ahead of the leader's, give or take half of RoundTrip.
 	RoundTrip, ClockOffset time.Duration
+	// StartUp is how long its processes took to start, until the ledgers that take its load answered.
+	StartUp time.Duration
 	// Samples are in order of time, and the last is thorough.
 	Samples []testbed.Sample
 }
@@ -28,8 +30,10 @@ type Host struct {
 }
 
 // sampleAt is the last sample at or before a time.
-func (m *Machine) sampleAt(at time.Duration) testbed.Sample {
-	return m.Samples[max(0, sort.Search(len(m.Samples), func(i int) bool { return m.Samples[i].At > at })-1)]
+func (m *Machine) sampleAt(at time.Duration) testbed.Sample { return m.Samples[m.indexAt(at)] }
+
+func (m *Machine) indexAt(at time.Duration) int {
+	return max(0, sort.Search(len(m.Samples), func(i int) bool { return m.Samples[i].At > at })-1)
 }
 
 // hosts describes the machines between two times, if there are several.

@@ -57,6 +57,8 @@ type Report struct {
 	CatchUpS   map[string]Number `json:"catch_up_s"`
 	RejoinS    map[string]Number `json:"rejoin_s"`
 	Windows    []Window          `json:"windows"`
+	// FinishedS is when the hosts had started, the restarted nodes voted, and the ledgers drained.
+	FinishedS []Spread `json:"finished_s"`
 
 	Faults   []Fault                 `json:"faults"`
 	Load     Load                    `json:"load"`
@@ -64,6 +66,8 @@ type Report struct {
 	Timeline []Second                `json:"timeline"`
 	Check    *check.Report           `json:"check"`
 	Deals    *deal.Report            `json:"deals,omitempty"`
+
+	tracer *tracer
 }
 
 // Window is the figures for the calls scheduled in a stretch of time.
@@ -101,6 +105,8 @@ type Section struct {
 	OtherCores Number `json:"other_cores"`
 	RSS        RSS    `json:"rss_mib"`
 	Hosts      []Host `json:"hosts,omitempty"`
+
+	Where Where `json:"where"`
 }
 
 // Counts are of the clients' calls.
@@ -239,6 +245,8 @@ func Build(run *Run, judged *check.Report) *Report {
 		Timeline: run.timeline(sources),
 		Section:  run.section(sources, 0, spans[0]), Load: run.load(),
 	}
+	r.tracer = newTracer(run, sources)
+	r.Where, r.FinishedS = r.tracer.where(spans[0]), r.tracer.finished()
 	for _, f := range r.Faults {
 		for _, count := range f.Lies {
 			r.Lies += count
@@ -260,6 +268,7 @@ func Build(run *Run, judged *check.Report) *Report {
 	for i, window := range run.Plan.Windows {
 		section := run.section(sources, i+1, spans[i+1])
 		run.addCosts(&section, spans[i+1], float64(section.Saved)*callsPerSaved)
+		section.Where = r.tracer.where(spans[i+1])
 		r.Windows = append(r.Windows, Window{window.Name, window.WindowS, section})
 	}
 	return r
@@ -302,13 +311,18 @@ func (run *Run) faults() []Fault {
 func (run *Run) rejoins() map[string]Number {
 	worst := map[string]Number{}
 	for _, e := range run.Events {
-		if e.Rejoin == scenario.Forever {
-			worst[e.Name] = Number(math.Inf(1))
-		} else if e.Rejoin > 0 {
-			worst[e.Name] = max(worst[e.Name], Number(e.Rejoin.Seconds()))
+		for _, took := range e.Rejoins {
+			worst[e.Name] = max(worst[e.Name], secondsOf(took))
 		}
 	}
 	return worst
+}
+
+func secondsOf(took time.Duration) Number {
+	if took == scenario.Forever {
+		return Number(math.Inf(1))
+	}
+	return Number(took.Seconds())
 }
 
 func (run *Run) load() Load {

@@ -51,6 +51,7 @@ var rows = []struct {
 	{"    stalled", func(s *Section) any { return s.Stalled }},
 	{"  unresolved", func(s *Section) any { return s.Unresolved }},
 	{"outcomes/s", func(s *Section) any { return s.OutcomesPerS.ratio(0) }},
+	{"heard within 2.5 s", func(s *Section) any { return s.HeardWithinMS[2500].percent() }},
 	{"heard within 5 s", func(s *Section) any { return s.HeardWithinMS[5000].percent() }},
 	{"clear", func(s *Section) any { return s.Clear }},
 	{"  on floor", func(s *Section) any { return s.OnFloor.percent() }},
@@ -122,6 +123,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		}
 	}
 	fmt.Fprint(table, "\n\n")
+	r.writeWhere(table, sections)
 	r.writeHops(table)
 	r.writeNotes(table)
 	if err := table.Flush(); err != nil {

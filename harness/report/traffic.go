@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/harness/scenario"
 )
 
 // withinMS are the times for which Promptness gives a share.
-var withinMS = [...]int64{500, 1000, 2000, 5000, 10000}
+var withinMS = [...]int64{500, 1000, 2000, 2500, 5000, 10000}
 
 // Promptness is how some calls ended, and how soon.
 type Promptness struct {
@@ -35,14 +36,21 @@ type waits struct {
 	latency, heardExcess []int64
 }
 
+// classOf is nil for a hot pair.
+func (run *Run) classOf(pair int) *scenario.Flow {
+	for i := range run.Plan.ClassFlows {
+		if flow := &run.Plan.ClassFlows[i]; pair < flow.First+flow.Count {
+			return flow
+		}
+	}
+	return nil
+}
+
 // waitsOf returns where a call counts: with its class, by that class's first pair, or else with its own hot pair.
 func (s *source) waitsOf(t *tally, call *record.Call) *waits {
 	pair := int(call.Pair)
-	for i := range s.Plan.ClassFlows {
-		if flow := &s.Plan.ClassFlows[i]; pair < flow.First+flow.Count {
-			pair = flow.First
-			break
-		}
+	if flow := s.classOf(pair); flow != nil {
+		pair = flow.First
 	}
 	if t.waits[pair] == nil {
 		t.waits[pair] = new(waits)

@@ -26,11 +26,13 @@ const uploadsPath = "/uploads"
 type Uploads struct {
 	// Requests counts those of every kind, and UploadedBytes the content of those that put an object.
 	Requests, UploadedBytes int64
+	// Serving is the time that the requests took beyond their imitated delay.
+	Serving time.Duration
 }
 
 // Plus adds two counts.
 func (u Uploads) Plus(v Uploads) Uploads {
-	return Uploads{u.Requests + v.Requests, u.UploadedBytes + v.UploadedBytes}
+	return Uploads{u.Requests + v.Requests, u.UploadedBytes + v.UploadedBytes, u.Serving + v.Serving}
 }
 
 // uploads repeats the server's last answer if it gives none.
@@ -87,14 +89,15 @@ func BucketCommand() *cobra.Command {
 
 // provider counts a bucket's requests, and has them take time.
 type provider struct {
-	delaysMS        map[string][2]float64
-	requests, bytes atomic.Int64
+	delaysMS                 map[string][2]float64
+	requests, bytes, serving atomic.Int64
 }
 
 func (p *provider) before(bucket http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == uploadsPath {
-			_ = json.NewEncoder(w).Encode(Uploads{p.requests.Load(), p.bytes.Load()}) // The asker may have gone.
+			counted := Uploads{p.requests.Load(), p.bytes.Load(), time.Duration(p.serving.Load())}
+			_ = json.NewEncoder(w).Encode(counted) // The asker may have gone.
 			return
 		}
 		p.requests.Add(1)
@@ -107,7 +110,9 @@ func (p *provider) before(bucket http.Handler) http.Handler {
 		name := cmp.Or(strings.TrimPrefix(r.URL.Path, "/bucket/"), r.URL.Query().Get("prefix"))
 		prefix, _, _ := strings.Cut(name, "/")
 		ms := p.delaysMS[prefix]
-		time.Sleep(scenario.Seconds((ms[0] + (ms[1]-ms[0])*rand.Float64()) / 1000))
+		due := time.Now().Add(scenario.Seconds((ms[0] + (ms[1]-ms[0])*rand.Float64()) / 1000))
+		time.Sleep(time.Until(due))
 		bucket.ServeHTTP(w, r)
+		p.serving.Add(int64(time.Since(due)))
 	})
 }

@@ -43,6 +43,11 @@ type Sample struct {
 	MachineCPU float64
 	// MachineCores counts all its cores, also those that this process may not use.
 	MachineCores int
+	Kernel       Kernel
+	// Late is how long after At it was taken, as when the whole machine stood still.
+	Late time.Duration
+	// Stages is as of the last sample that asked the nodes.
+	Stages map[string]Stages
 	// Deliveries and Duplicates are as of the last sample that counted them.
 	Deliveries, Duplicates uint64
 	// Space is as of the last sample that measured it.
@@ -53,6 +58,7 @@ type Sample struct {
 type counters struct {
 	cpu                             float64
 	written, deliveries, duplicates uint64
+	stages                          Stages
 }
 
 // account is the present run of a process and the sum of its earlier ones.
@@ -65,6 +71,7 @@ func (a *account) endRun() {
 	a.past = counters{
 		a.past.cpu + a.present.cpu, a.past.written + a.present.written,
 		a.past.deliveries + a.present.deliveries, a.past.duplicates + a.present.duplicates,
+		a.past.stages.plus(a.present.stages),
 	}
 	a.present, a.resident, a.private = counters{}, 0, 0
 }
@@ -117,12 +124,13 @@ func (m *member) countDeliveries(patience time.Duration) {
 	}
 }
 
-// CountDeliveries asks this machine's ledger nodes for their counts, for the next samples. It wakes
+// AskNodes asks this machine's ledger nodes for their counts, for the next samples. It wakes
 // them, so it is kept for the edges of the report's sections.
-func (t *Testbed) CountDeliveries() {
+func (t *Testbed) AskNodes() {
 	var asking sync.WaitGroup
-	for _, m := range t.members {
+	for name, m := range t.members {
 		asking.Go(func() { m.countDeliveries(samplePatience) })
+		asking.Go(func() { m.timeStages(t.Telemetry(name)) })
 	}
 	asking.Wait()
 }
@@ -151,12 +159,8 @@ func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 	var own account
 	own.read(os.Getpid(), thorough)
 	s.Load.add(&own, thorough)
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ := proc.Stat()
-		cpu := stat.CPUTotal
-		s.MachineCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-		s.MachineCores = len(stat.CPU)
-	}
+	s.Kernel, s.MachineCores = readKernel()
+	s.MachineCPU = s.Kernel.Busy() + s.Kernel.Stolen
 	return s
 }
 
