@@ -8,7 +8,7 @@ from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
 # The release that each schedule of an upgrade begins with.
-RELEASES = {"--upgrade": "3cac4e4d"}
+RELEASES = {"--upgrade": "56d5d291"}
 
 SHIFTER = """package main
 
@@ -60,7 +60,7 @@ MOMENTS = {
     "keeping": (COMET, "func (r *recent) ExtendLog("),  # it may be prevoted, and is not on the disk
     "deciding": (COMET, "func (r *recent) decide("),  # a quorum has precommitted, and the decision is not on the disk
     "decided": (COMET, "func (c *chain) commit("),  # the decision is synced
-    "signing": (COMET, "func (u *unattested) sign("),  # the watermark is written, and not yet synced
+    "signing": (COMET, "func (n *node) sign("),  # the watermark is written, and not yet synced
     "publishing": (COMET, "func (b *blocks) attest("),  # a quorum has signed
     "storing": (STORE, "func (s *Store) Commit("),  # the block may have been published, and is not in the store
     "filing": (STORE, "func (s *Store) Attest("),  # it is in the store, and its attestation is not
@@ -73,7 +73,7 @@ PATHS = {
     "forgetting-a-key": ("broker/seconds.go", "b.store.Delete(b.keys.whole(id.bytes[:]))"),
     "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
     "cancelling-in-a-run": ("broker/runs.go", "from := b.runFrom(p, index)"),
-    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.refusal(&a.ledger)"),
+    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.refusal(&a.ledger,"),
     "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "refusal = a.refusal(&w.peer.flow,"),
     "collecting": (f"{COMET}/courier/courier.go", "c.passedOn[stage] = true"),
     "bypassing-a-collector": (f"{COMET}/courier/courier.go", "c.bypassCollector()\n\t}\n\tif c.waits()"),
