@@ -164,7 +164,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N139 | Off-site blocks need their bucket | Stop, and say so | `TestNoCallIsSavedWhileTheArchiveIsDown` |
 | N140 | No quorum in reach, or 14 days away | Refuse | `TestTrustExpiresUnlessItIsUsed` |
 | N141 | Retired keys count until a rotation is heard of | `rotate` waits out the 3 s, and names the peers that lag: [entry](bugs/rotate-returns-while-retired-keys-count.md) | `TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt` |
-| N142 | Wrong clocks | Both ends agree | The known issue "A clock that was behind", `TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` |
+| N142 | Wrong clocks | Both ends agree | `TestR24SmallGainsAddUpToSteps` |
 | N143 | A stalled call holds its pair | Hold only that pair | `TestR5AStallHoldsItsOwnPairUntilTheLimit` |
 | N144 | Outside systems hear late, or twice | At least once, under one ID | `TestTwoCopiesDeliverEverythingInOrderThroughKillsAndErrors` |
 | N145 | A Cosmos root expires | Stall, and warn days before | `TestJoinRefusesAnExpiredRoot`, `TestARootThatIsNotRenewedIsNamedDaysBeforeItExpires` |

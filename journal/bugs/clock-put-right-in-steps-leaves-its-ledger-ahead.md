@@ -4,7 +4,7 @@ An independent tester, a model, set a node's clock back a minute, and then corre
 
 Block time ignores a rise of the clock only if that is over 5 s beyond the interval. A smaller one looks just like a late block, and a block has no third time to tell them apart.
 
-**Fixed for steps, and open for a quick slew.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
+**Fixed by [a second measure](#a-second-measure).** A rule that counts at most one interval for each block was built, and dropped. It passed the first test, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
 under one interval only brings the next block sooner, with the very stamp that a sound clock would have given it. No rule on stamps can tell those two apart. In the broker's fixture, with blocks of 1 s paced by the clock:
 
 | | Today | One interval at most |
@@ -46,9 +46,10 @@ On CometBFT, under rules 7, the proposer gives that figure in a rider. Validator
 It sends the time between the stamps, less the steps of over 50 ms that it has seen, and only if there were any. To time the blocks themselves would leave out each proposal's journey, and slow every ledger that is ahead.
 With four validators and steps of 2 s, block time was never ahead. It was 1.8 s behind before the last step, and right after it.
 
-**Still open.** A slew of over a fifteenth, as chrony's fastest is, also moves the monotonic clock that Go reads. Linux's `CLOCK_MONOTONIC_RAW` would show it, but tests that run in virtual time would need their own. That was not built.
+A slew, as chrony's, also moves the monotonic clock that Go reads. Linux's `CLOCK_MONOTONIC_RAW` is free of it, so both engines take the difference of the two off their measure. That difference hardly moves in a test with virtual time.
+Steps of under 50 ms were lost because each reading was compared with the one before. Now it is compared with the last step, so small ones add up. **No real slew was tried,** since that would move the clock of the whole machine.
 
 **Cost:** one more read of the state for each proposal.
 
 `TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead` and `TestR24ClocksThatArePutRightInStepsPushNoLedgerAhead` test the fix.
-`TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows what stamps alone give, which is all that a slew leaves, as an expected failure.
+`TestR24SmallGainsAddUpToSteps` covers small steps, and a slew as it looks beside the raw clock. It replaced an expected failure that showed what stamps alone give.

@@ -92,7 +92,7 @@ func (c *clock) now() time.Time {
 		return slices.MaxFunc(c.heard[peer], time.Time.Compare).Add(elapsed), true
 	})
 	now := decide.LedgerTime(own, readings, c.seats.Validators)
-	c.steps.Note(now, elapsed)
+	c.steps.Note(now, elapsed-steady.Slewed())
 	return now
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/steady"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -73,7 +74,7 @@ func (c *chain) blockFor(planned time.Time) *opened {
 	c.abandonNext()
 	// Set first, so that the draft is abandoned even if the state cannot be read.
 	c.next = &opened{planned: slot, draft: c.store.Begin(), has: map[*txn.Tx]bool{}}
-	passed := c.stopwatch.Lap(c.next.draft.Height(), planned)
+	passed := c.stopwatch.Lap(c.next.draft.Height(), planned.Add(-steady.Slewed()))
 	c.next.time = c.broker.View(c.next.draft).BlockTimeWithin(c.timeMs, clock, c.Schedule.Interval, passed)
 	env := c.env(c.next.draft.Height(), c.next.time)
 	env.Clock = clock

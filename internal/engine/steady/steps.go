@@ -11,7 +11,7 @@ const (
 
 // Steps remembers where a clock has been set forward. The zero value is ready.
 type Steps struct {
-	// base is the last reading, less the monotonic time at which it was taken.
+	// base is the reading at the last step, less the even time at which it was taken. Smaller steps add up against it.
 	base  time.Time
 	taken []step
 }
@@ -21,7 +21,7 @@ type step struct {
 	by time.Duration
 }
 
-// Note takes a reading of the clock, and of a monotonic one.
+// Note takes a reading of the clock, and of one that is neither set nor slewed.
 func (s *Steps) Note(reading time.Time, elapsed time.Duration) {
 	base := reading.Add(-elapsed)
 	switch by := base.Sub(s.base); {
@@ -30,6 +30,8 @@ func (s *Steps) Note(reading time.Time, elapsed time.Duration) {
 		s.taken = append(s.taken[max(0, len(s.taken)-mostSteps+1):], step{reading, by})
 	case by < -leastStep:
 		s.taken = nil // They would pass for steps that are yet to come.
+	default:
+		return
 	}
 	s.base = base
 }

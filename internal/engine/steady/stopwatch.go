@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Stopwatch measures the time between blocks by the monotonic clock, which no step of the machine's clock moves. The
-// zero value is ready.
+// Stopwatch measures the time between blocks by the monotonic clock, which no step of the machine's clock moves. Give
+// it moments less what is Slewed. The zero value is ready.
 type Stopwatch struct {
 	height uint64
 	// before is the moment of the block before that height, if it is known, and at that of the block itself.
