@@ -101,11 +101,12 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (a *adapter) keepFollowing(ctx context.Context) error {
-	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for {
 		before := a.shown.GetHeight()
 		err := a.follow(ctx)
 		if a.shown.GetHeight() > before {
-			pause = firstRetry
+			retry.Reset()
 		}
 		a.host.Unload()
 		a.Answering(false)
@@ -116,7 +117,7 @@ func (a *adapter) keepFollowing(ctx context.Context) error {
 			a.warned = time.Now()
 			a.Logger.Warn("not answering until the chain's node can be read", "reason", err)
 		}
-		if !wake.Sleep(ctx, pause) {
+		if !retry.Wait(ctx) {
 			return nil
 		}
 	}

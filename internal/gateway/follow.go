@@ -26,7 +26,8 @@ var ErrStranded = errors.New("its next block cannot be read")
 func persist(ctx context.Context, step func(context.Context) error, warn func(error)) error {
 	// A ledger that starts together with its gateway is not worth a warning.
 	quietUntil := time.Now().Add(outageGrace)
-	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for {
 		err := step(ctx)
 		switch code := connect.CodeOf(err); {
 		case err == nil, ctx.Err() != nil, code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
@@ -42,7 +43,7 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 			quietUntil = time.Now().Add(time.Minute)
 			warn(err)
 		}
-		wake.Sleep(ctx, pause)
+		retry.Wait(ctx)
 	}
 }
 

@@ -47,7 +47,8 @@ func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
 ) (res Response, failure *ferryv1.Failure) {
 	minHeight = max(minHeight, g.floor())
 	failure = g.unreachable()
-	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for ctx.Err() == nil {
 		res, err := method(ctx, req)
 		switch {
 		case err == nil && res.GetHeight() >= minHeight:
@@ -67,7 +68,7 @@ func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
 			// An app that turned to another gateway would take the input to another node.
 			return res, cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, time.Second, err.Error())
 		}
-		wake.Sleep(ctx, pause)
+		retry.Wait(ctx)
 	}
 	return res, failure
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	musterv1 "tidewater.example/ferry/api/ferry/muster/v1"
@@ -34,13 +33,14 @@ func (p *post) attend(index int) {
 		return
 	}
 	defer client.Close()
-	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
+	retry := wake.Backoff{First: firstRedial, Most: lastRedial}
+	for {
 		began := time.Now()
 		p.answerSummonses(musterv1connect.NewMusterServiceClient(client.Client), tell)
 		if tell(word{}); time.Since(began) > lastRedial {
-			wait = firstRedial
+			retry.Reset()
 		}
-		if !wake.Sleep(p.ctx, wait/2+rand.N(wait/2)) {
+		if !retry.Wait(p.ctx) {
 			return
 		}
 	}

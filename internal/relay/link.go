@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -82,7 +81,8 @@ func (l *link) run() {
 	reported, failures := "", 0
 	// refusers are the nodes that have refused the relay since it last reached one. Too few of them may be lying.
 	refusers := map[string]bool{}
-	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
+	retry := wake.Backoff{First: firstRedial, Most: lastRedial}
+	for {
 		began, reached, node := time.Now(), false, l.client.Node().Name
 		err := l.serve(func() {
 			if reported != "" {
@@ -111,9 +111,9 @@ func (l *link) run() {
 			reported = kind
 		}
 		if time.Since(began) > lastRedial {
-			wait = firstRedial
+			retry.Reset()
 		}
-		if !wake.Sleep(l.ctx, wait/2+rand.N(wait/2)) {
+		if !retry.Wait(l.ctx) {
 			return
 		}
 	}

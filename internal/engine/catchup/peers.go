@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -104,7 +105,8 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	}
 	defer func() { s.close() }()
 	complained := time.Now()
-	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for {
 		if !slices.Equal(s.listed, n.config.Peers.Get()) {
 			next, err := n.dial()
 			if err != nil {
@@ -122,7 +124,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 			n.config.Logger.Warn("waiting for the other nodes, to "+job, "height", n.store.Height(), "reason", err)
 		}
 		select {
-		case <-time.After(wait):
+		case <-time.After(retry.Next()):
 		case <-ctx.Done():
 			return fmt.Errorf("%s: %w; the last attempt: %w", job, ctx.Err(), err)
 		}

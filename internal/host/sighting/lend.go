@@ -93,9 +93,10 @@ func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse
 
 // copyLists takes those of a sibling, once, so that they outlast disks that are replaced one at a time.
 func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
-	for wait := writeGap; ; wait = min(2*wait, longestRetry) {
+	retry := wake.Backoff{First: writeGap, Most: longestRetry}
+	for {
 		err := b.copyListsOnce(ctx, sibling)
-		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented || !wake.Sleep(ctx, wait) {
+		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented || !retry.Wait(ctx) {
 			return
 		}
 	}

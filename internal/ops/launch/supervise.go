@@ -38,7 +38,8 @@ func (g *Group) Join(ctx context.Context, spec Spec, restart bool, report func(e
 }
 
 func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report func(string)) {
-	for wait := firstRestartWait; ; wait = min(2*wait, lastRestartWait) {
+	retry := wake.Backoff{First: firstRestartWait, Most: lastRestartWait}
+	for {
 		began := time.Now()
 		select {
 		case <-ctx.Done():
@@ -50,9 +51,9 @@ func (g *Group) supervise(ctx context.Context, p *Process, restart bool, report 
 			return
 		}
 		if time.Since(began) > lastRestartWait {
-			wait = firstRestartWait
+			retry.Reset()
 		}
-		if !wake.Sleep(ctx, wait) || !g.awaitWanted(ctx, p.Spec, report) {
+		if !retry.Wait(ctx) || !g.awaitWanted(ctx, p.Spec, report) {
 			return
 		}
 		next, err := g.Start(p.Spec)

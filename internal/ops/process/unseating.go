@@ -168,12 +168,13 @@ func (d *dismisser) tell(ctx context.Context) map[string]string {
 
 // keepTelling is for a running node, which may have taken its generation from a sibling or from a vouch.
 func (d *dismisser) keepTelling(ctx context.Context) {
-	for wait := time.Second; ; wait = min(2*wait, longestTellGap) {
+	retry := wake.Backoff{First: time.Second, Most: longestTellGap}
+	for {
 		failed := d.tell(ctx)
 		if err := d.keepUntold(); err != nil {
 			d.Logger.Warn("cannot note which members have the order", "error", err)
 		}
-		if len(failed) == 0 || !wake.Sleep(ctx, wait) {
+		if len(failed) == 0 || !retry.Wait(ctx) {
 			return
 		}
 	}

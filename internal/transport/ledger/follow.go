@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -28,21 +28,22 @@ func (c *Client) Follow(
 ) error {
 	f := c.newFollower(request)
 	defer f.closeTaps(0)
-	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for {
 		before := f.from
 		over, err := f.run(ctx, handle)
 		if over || Refusal(err) {
 			return err
 		}
 		if f.from != before {
-			wait = firstRetry
+			retry.Reset()
 		}
 		select {
 		case <-ctx.Done():
 			return c.wrap(ctx.Err())
 		case <-c.life.Done():
 			return c.wrap(connect.NewError(connect.CodeCanceled, "the client is closed"))
-		case <-time.After(wait/2 + rand.N(wait/2)):
+		case <-time.After(retry.Next()):
 		}
 	}
 }

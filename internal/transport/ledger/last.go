@@ -106,7 +106,8 @@ func (v *canvass) await(ctx context.Context, late <-chan struct{}, isEnough func
 
 // keepDenying asks a node until it gives one denial.
 func (c *Client) keepDenying(ctx context.Context, node int, answers chan<- denial) {
-	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+	retry := wake.Backoff{First: firstRetry, Most: lastRetry}
+	for ctx.Err() == nil {
 		if info, err := c.nodes[node].service.Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
 			if info.Pending {
 				info.Height++
@@ -115,7 +116,7 @@ func (c *Client) keepDenying(ctx context.Context, node int, answers chan<- denia
 			answers <- denial{node, info.Height}
 			return
 		}
-		wake.Sleep(ctx, pause)
+		retry.Wait(ctx)
 	}
 }
 
