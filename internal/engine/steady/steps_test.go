@@ -8,7 +8,8 @@ import (
 func TestR24SmallGainsAddUpToSteps(t *testing.T) {
 	const tick = 20 * time.Millisecond
 	for name, gain := range map[string]time.Duration{
-		"no gain": 0, "a slew of a twelfth": tick / 12, "steps of 40 ms": 40 * time.Millisecond, "steps of 4 s": 4 * time.Second,
+		"no gain": 0, "a slew of a twelfth": tick / 12, "steps of 40 ms": 40 * time.Millisecond,
+		"steps of 4 s": 4 * time.Second,
 	} {
 		var steps Steps
 		var elapsed, gained, counted time.Duration
