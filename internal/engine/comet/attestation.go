@@ -96,7 +96,7 @@ func (u *unattested) takeSignature(message []byte) (agrees bool) {
 		return true
 	}
 	u.dissenting[position] = true
-	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
+	if quorum.OverAThird(len(u.dissenting), len(quorum.Validators(u.root.Data))) {
 		u.contradict(errDisputed)
 	}
 	return false

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -155,8 +156,8 @@ func (a *Admin) offer(ctx context.Context, o *orderOffer) {
 	}
 	// Spares need not be running.
 	validators := min(len(a.Ledger.Nodes), len(a.Ledger.Validators))
-	o.recorded, o.dead, o.failures = len(o.holds), holders == 0 && 3*refusals > validators, failures
-	if 3*released <= 2*validators {
+	o.recorded, o.dead, o.failures = len(o.holds), holders == 0 && quorum.OverAThird(refusals, validators), failures
+	if !quorum.OverTwoThirds(released, validators) {
 		o.released = time.Time{}
 	} else if o.released.IsZero() {
 		o.released = time.Now()

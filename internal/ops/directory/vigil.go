@@ -8,6 +8,7 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // vigilLife bounds how long nodes that hang or lie can keep news from a process.
@@ -38,7 +39,7 @@ func (f *follower) unwatched(nodes []netfile.Node) []netfile.Node {
 		return f.vigils[endpoint{n.Address, n.Key}] != nil
 	})
 	switch self := slices.IndexFunc(rest, isSelf); {
-	case self < 0 && slices.ContainsFunc(nodes, isSelf), 3*(len(nodes)-len(rest)) > len(nodes):
+	case self < 0 && slices.ContainsFunc(nodes, isSelf), quorum.OverAThird(len(nodes)-len(rest), len(nodes)):
 		return nil
 	case self >= 0 && time.Since(f.failedItself) > vigilLife:
 		return rest[self : self+1]

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -44,7 +46,7 @@ func (a *Archive) spreadOver(locations []string) error {
 		stores = append(stores, other)
 	}
 	if len(stores) > 1 {
-		a.everywhere = a.over(stores, (len(stores)-1)/3)
+		a.everywhere = a.over(stores, quorum.Faulty(len(stores)))
 	}
 	return nil
 }

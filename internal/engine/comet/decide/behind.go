@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -100,7 +101,7 @@ func (n *Node) rememberProof() {
 func (n *Node) IsBehind() bool {
 	f := &n.facts
 	lacks := max(n.marked, n.proven, f.Height, f.Base) > f.Attested || !f.Loaded && f.Height > 0
-	passed := overAThird(n.count(func(p *peer) bool { return p.connected && p.Height > n.height }), len(n.turns))
+	passed := quorum.OverAThird(n.count(func(p *peer) bool { return p.connected && p.Height > n.height }), len(n.turns))
 	return !n.answering && (lacks || passed || n.ballot == nil || f.Held != "")
 }
 

@@ -1,6 +1,9 @@
 package decide
 
-import "tidewater.example/ferry/internal/wire/registry"
+import (
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
+)
 
 // leaveEarlierRelease ends a node that awaits a lift, if an honest validator shows that the ledger goes on under the
 // older rules. The last release shows that only at this node's next block, since it may have left those rules since.
@@ -13,7 +16,7 @@ func (n *Node) leaveEarlierRelease() {
 		atNext := n.ballot != nil && p.Height == n.height
 		return isSigning(p) && (p.LiftsTo == 0 || p.LiftsTo < registry.OldestRules && atNext)
 	}
-	if n.unlifted != "" && overAThird(n.count(goesOn), len(n.turns)) {
+	if n.unlifted != "" && quorum.OverAThird(n.count(goesOn), len(n.turns)) {
 		n.do(Leave{n.unlifted})
 	}
 }

@@ -3,6 +3,8 @@ package decide
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // longestAskGap bounds the wait between two requests for the same thing, which doubles each time.
@@ -90,7 +92,7 @@ func (n *Node) repair() {
 func (n *Node) askAhead() {
 	b := n.ballot
 	for height := max(n.askedAhead, b.Height) + 1; n.machine == nil && height <= b.Height+b.Ahead; height++ {
-		if !overAThird(n.count(func(p *peer) bool { return p.connected && p.decided >= height }), len(n.turns)) {
+		if !quorum.OverAThird(n.count(func(p *peer) bool { return p.connected && p.decided >= height }), len(n.turns)) {
 			return
 		}
 		n.askedAhead = height

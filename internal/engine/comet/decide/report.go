@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -167,7 +169,7 @@ func hasClaimed(p *peer) bool { return p.first > 0 }
 // isHeldByAClaim reports whether a quorum is empty, while too few to be believed say that there are blocks.
 func (n *Node) isHeldByAClaim() bool {
 	empty := n.selves() + n.count(func(p *peer) bool { return !hasClaimed(p) })
-	return n.facts.Height == 0 && !n.cleared && n.count(hasClaimed) > 0 && 3*empty > 2*len(n.turns)
+	return n.facts.Height == 0 && !n.cleared && n.count(hasClaimed) > 0 && quorum.OverTwoThirds(empty, len(n.turns))
 }
 
 // Health counts the validators and those that sign, and names the nodes that do not. It allocates nothing while
@@ -181,7 +183,9 @@ func (n *Node) Health() (validators, signing int, idle []string) {
 }
 
 // IsLevel reports whether the node has caught up, and is in touch with a quorum that has not left it behind.
-func (n *Node) IsLevel() bool { return n.cleared && !n.lagging && 3*n.reached > 2*len(n.turns) }
+func (n *Node) IsLevel() bool {
+	return n.cleared && !n.lagging && quorum.OverTwoThirds(n.reached, len(n.turns))
+}
 
 func (n *Node) names(test func(*peer) bool) (names []string) {
 	for i, p := range n.peers {

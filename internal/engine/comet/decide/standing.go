@@ -178,14 +178,14 @@ func (s *standing) judge() {
 
 	// Over a third includes an honest validator. Fewer are believed if nobody else is in reach.
 	ahead := s.count(func(p *peer) bool { return p.connected && p.Height > s.height+lag })
-	s.lagging = overAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
+	s.lagging = quorum.OverAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
 }
 
 // foundsWithoutTheExcused reports whether a quorum is empty, and the operator has named every other node. No bare
 // quorum will do, since an absent node may hold the only copy of the ledger.
 func (s *standing) foundsWithoutTheExcused() bool {
 	return s.height == 0 && !s.forgetful() && !slices.ContainsFunc(s.peers, holdsUpFounding) &&
-		3*(s.selves()+s.count(isEmpty)) > 2*len(s.turns)
+		quorum.OverTwoThirds(s.selves()+s.count(isEmpty), len(s.turns))
 }
 
 func isEmpty(p *peer) bool { return p.heard && p.first == 0 && !p.Searching }
@@ -193,7 +193,7 @@ func isEmpty(p *peer) bool { return p.heard && p.first == 0 && !p.Searching }
 func holdsUpFounding(p *peer) bool { return !p.gone && !p.excused && !isEmpty(p) }
 
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
-func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.turns)) }
+func (s *standing) isRunning() bool { return quorum.OverAThird(s.signers, len(s.turns)) }
 
 // isSearching reports whether the node has yet to learn, from its siblings or elsewhere, if there are later blocks.
 func (s *standing) isSearching() bool {
@@ -204,7 +204,7 @@ func (s *standing) isSearching() bool {
 // block that it had. Each report is fresh, since it came on a link whose handshake this process took part in.
 func (s *standing) isVouchedFor() bool {
 	vouches := func(p *peer) bool { return p.testimony != nil && p.testimony.Height <= s.height }
-	return overAThird(s.count(vouches), len(s.turns))
+	return quorum.OverAThird(s.count(vouches), len(s.turns))
 }
 
 // mayBeVouchedFor reports whether it may only be a matter of time. Validators that stay away while a quorum is in touch
@@ -214,13 +214,11 @@ func (s *standing) mayBeVouchedFor() bool {
 	if s.early || s.reached < quorum.Threshold(size) {
 		may += size - s.selves() - s.count(func(p *peer) bool { return p.heard })
 	}
-	return overAThird(may, size)
+	return quorum.OverAThird(may, size)
 }
 
 // hasOutgrownSearch reports whether the node has every block that it was shown, and more than it had when it asked.
 func (s *standing) hasOutgrownSearch() bool { return s.height > s.searchedFrom && s.proven <= s.height }
-
-func overAThird(part, whole int) bool { return 3*part > whole }
 
 func isConnected(p *peer) bool { return p.connected }
 
@@ -237,7 +235,7 @@ func (s *standing) quorumTestifies(test func(*Report) bool) bool {
 	if !s.forgetful() {
 		witnesses = min(s.count(passes), witnesses+quorum.Faulty(size))
 	}
-	return 3*(s.selves()+witnesses) > 2*size
+	return quorum.OverTwoThirds(s.selves()+witnesses, size)
 }
 
 // isFresh reports whether this node cannot have signed in a round before it started: a quorum had not reached the
@@ -254,7 +252,7 @@ func (s *standing) isFresh(height int64, round int32) bool {
 func (s *standing) lacksSigners() bool {
 	size := len(s.turns)
 	allAreKnown := !s.early || s.reached == size
-	return allAreKnown && 3*s.signers <= 2*size
+	return allAreKnown && !quorum.OverTwoThirds(s.signers, size)
 }
 
 // forgetful reports whether this node lacks a block that it once signed or published.
@@ -315,7 +313,7 @@ func (s *standing) maySign(height int64, inFreshRound bool) bool {
 func (s *standing) mayAnswer() bool {
 	size := len(s.turns)
 	caughtUp := s.cleared && s.current && !s.forgetful() && !s.lagging
-	return caughtUp && 3*(size-s.reached) <= 2*size && s.height > 0 && !s.isForsaken()
+	return caughtUp && !quorum.OverTwoThirds(size-s.reached, size) && s.height > 0 && !s.isForsaken()
 }
 
 // isForsaken reports whether an honest validator has another history than this node, as after the ledger was put back
@@ -323,7 +321,8 @@ func (s *standing) mayAnswer() bool {
 func (s *standing) isForsaken() bool {
 	size := len(s.turns)
 	redoes := func(p *peer) bool { return isSigning(p) && max(p.Height, p.Decided) < s.height-s.maxLag }
-	return overAThird(s.count(func(p *peer) bool { return p.parted }), size) || 3*s.count(redoes) > 2*size
+	return quorum.OverAThird(s.count(func(p *peer) bool { return p.parted }), size) ||
+		quorum.OverTwoThirds(s.count(redoes), size)
 }
 
 // isPast reports whether a peer has gone on, and can no longer give the next block whole.
@@ -370,7 +369,7 @@ func (s *standing) isLeftBehind(isPast func(*peer) bool) bool {
 	}
 	size := len(s.turns)
 	mayLie := quorum.Faulty(size) + min(quorum.Faulty(size), max(0, nodes-size))
-	return overAThird(s.count(isPast), size) || overAThird(past, max(size, nodes)) && past > mayLie
+	return quorum.OverAThird(s.count(isPast), size) || quorum.OverAThird(past, max(size, nodes)) && past > mayLie
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.
@@ -378,5 +377,5 @@ func (s *standing) canFollow() bool { return s.isQuorumNear() && !s.tooFarBehind
 
 func (s *standing) isQuorumNear() bool {
 	near := s.selves() + s.count(func(p *peer) bool { return p.connected && !s.isPast(p) })
-	return 3*near > 2*len(s.turns)
+	return quorum.OverTwoThirds(near, len(s.turns))
 }

@@ -48,6 +48,12 @@ func Threshold(validators int) int { return validators*2/3 + 1 }
 // Faulty is how many of a set may fail or lie. So among one more than that, some member is sound.
 func Faulty(validators int) int { return (validators - 1) / 3 }
 
+// OverTwoThirds reports whether a part of a set is a quorum.
+func OverTwoThirds(part, validators int) bool { return part >= Threshold(validators) }
+
+// OverAThird reports whether a part of a set is more than may fail or lie.
+func OverAThird(part, validators int) bool { return 3*part > validators }
+
 // Header is what validators sign for a finalized block.
 type Header struct {
 	Height     uint64
