@@ -138,7 +138,7 @@ func (w *world) replace(dir, with string) {
 func TestA5AnErasureSurvivesARestoreOfTheStoreOrOfTheLedger(t *testing.T) {
 	t.Parallel()
 	w := start(t, func(_, customs *member) { customs.Engine, customs.BlockMS = netfile.Comet, 100 })
-	content := random(mib + 1)
+	content := random(mib + 32)
 	id := w.send("k", content)
 	store, ledger := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "ledger")
 	w.replace(store, w.store("customs"))

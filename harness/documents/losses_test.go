@@ -75,7 +75,7 @@ func TestA5AnUploadsNameNeverServesASecondDocument(t *testing.T) {
 func TestA5AnErasureSurvivesABackupThatIsCopiedOverTheStore(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
-	content, backup := random(mib+1), filepath.Join(t.TempDir(), "backup")
+	content, backup := random(mib+32), filepath.Join(t.TempDir(), "backup")
 	id := w.send("k", content)
 	w.replace(backup, w.store("port"))
 	_, err := w.port.Erase(w.Ctx, "echo", id)
