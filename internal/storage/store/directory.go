@@ -121,19 +121,7 @@ func (d directory) setFormat(version int, s salt) error {
 
 // replace gives a small file new contents, durably and all at once.
 func (d directory) replace(name string, contents []byte) error {
-	temporary := name + ".new"
-	file, err := d.create(temporary)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(contents, 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(d.join(temporary), d.join(name)); err != nil {
-		return err
-	}
-	return d.sync()
+	return files.Replace(d.fs, d.join(name), contents)
 }
 
 // readAt fills p from a part of the file that must exist.
