@@ -222,6 +222,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
+- [firewalls](firewalls.md): proxies, inner addresses, and a front for nodes that take no connections.
 - [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
 - [instant](instant.md): the target's 300 members on separate hosts.

@@ -2,8 +2,10 @@ package postgres
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -15,7 +17,8 @@ import (
 // The library tries a connection string's hosts and their addresses one after another, so one that has lost power would
 // cost each connection its whole timeout. They race here, since only a session shows which one is the primary.
 
-// A server is one of those hosts, and the address at which it has answered. That is zero for a socket's directory.
+// A server is one of those hosts, and the address at which it has answered. That is zero for a socket's directory,
+// and for a host that only the proxy looks up.
 type server struct {
 	host string
 	port uint16
@@ -35,9 +38,18 @@ func (s server) only(cfg *pgx.ConnConfig, lookup pgconn.LookupFunc) *pgx.ConnCon
 		func(w *pgconn.FallbackConfig) bool { return w.Host != s.host || w.Port != s.port })
 	if len(own) > 0 { // A file of services may have changed.
 		cfg.Host, cfg.Port, cfg.TLSConfig, cfg.Fallbacks = s.host, s.port, own[0].TLSConfig, own[1:]
-		cfg.LookupFunc = lookup
+		if cfg.LookupFunc = lookup; s.isProxied() {
+			cfg.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+			cfg.DialFunc = new(dial.Dialer).DialContext
+		}
 	}
 	return cfg
+}
+
+func (s server) isSocket() bool { return strings.HasPrefix(s.host, "/") }
+
+func (s server) isProxied() bool {
+	return !s.isSocket() && dial.Proxied(net.JoinHostPort(s.host, strconv.Itoa(int(s.port))))
 }
 
 // addresses returns the host's present ones, beginning with that which has answered.
@@ -67,7 +79,7 @@ func connectAny(ctx context.Context, cfg *pgx.ConnConfig) (session, error) {
 	discard := func(late session) { _ = late.Close(context.Background()) }
 	return dial.Race(ctx, slices.Compact(hosts), func(ctx context.Context, host server) (_ session, err error) {
 		ips := make([]netip.Addr, 1)
-		if !strings.HasPrefix(host.host, "/") {
+		if !host.isSocket() && !host.isProxied() {
 			if ips, err = dial.Lookup(ctx, host.host); err != nil {
 				return session{}, err
 			}

@@ -31,7 +31,7 @@ const (
 	longestRetryAfter = 5 * time.Minute
 )
 
-// endpoint is the one address that the connector calls. It uses no proxy, and follows no redirect.
+// endpoint is the one address that the connector calls. It follows no redirect.
 type endpoint struct {
 	url    string
 	client http.Client

@@ -125,12 +125,14 @@ func laterRecords(ctx context.Context, network *netfile.Network, ledger string) 
 func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledger, reused []string) error {
 	ctx, cancel := context.WithTimeout(ctx, stillRunsWithin)
 	defer cancel()
-	listens := make([]bool, len(l.Nodes))
+	listens, untried := make([]bool, len(l.Nodes)), make([]error, len(l.Nodes))
 	var dialing sync.WaitGroup
 	for i, node := range l.Nodes {
 		dialing.Go(func() {
 			if conn, err := new(dial.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
 				listens[i], _ = true, conn.Close()
+			} else if errors.Is(err, dial.ErrProxy) {
+				untried[i] = err
 			}
 		})
 	}
@@ -147,6 +149,10 @@ func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledge
 			l.Nodes[at].Name), "stop every one of its nodes for good first")
 	}
 	for i, node := range l.Nodes {
+		if untried[i] != nil && !slices.Contains(reused, node.Name) {
+			return hint.Next(fmt.Errorf("cannot tell whether %s still runs: %w", node.Name, untried[i]),
+				"have the proxy let this machine try it; if you know that it is gone, name it with --without")
+		}
 		if listens[i] && !slices.Contains(reused, node.Name) {
 			return hint.Next(fmt.Errorf("ledger %s still runs on %s, for all that can be told: %s takes connections",
 				l.Name, node.Name, node.Address),

@@ -25,6 +25,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/ops/telemetry"
+	"tidewater.example/ferry/internal/transport/dial"
 )
 
 // Options are what a binary adds to the standard command line.
@@ -182,7 +183,7 @@ func (a *app) unloaded(err error) error {
 
 // checkFlags makes the checks of cobra's own first, so that they too exit as mistakes in the command line.
 func checkFlags(cmd *cobra.Command, _ []string) error {
-	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), dial.CheckProxy()); err != nil {
 		return usageError{err}
 	}
 	return refuseEmpty(cmd)

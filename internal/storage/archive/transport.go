@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -36,6 +37,9 @@ func NewTransport(secure bool) (http.RoundTripper, error) {
 		return nil, err
 	}
 	plain.WriteBufferSize = smallUploadBytes + mostHeaderBytes
+	if os.Getenv(dial.ProxyVariable) != "" {
+		plain.Proxy = nil // The library heeds HTTPS_PROXY, whose proxy would be dialled through the other.
+	}
 	dialer, limit := dial.Dialer{Timeout: stallLimit}, stallLimit
 	plain.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)

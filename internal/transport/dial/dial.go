@@ -1,5 +1,5 @@
-// Package dial makes every outbound connection. No dead name server or address keeps it from a live one. See
-// journal/dialing.md.
+// Package dial makes every outbound connection, directly or through a proxy. No dead name server or address keeps it
+// from a live one. See journal/dialing.md and journal/firewalls.md.
 package dial
 
 import (
@@ -20,6 +20,22 @@ func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, 
 
 // Timed also says how long the address that answered took, which is one round trip.
 func (d *Dialer) Timed(ctx context.Context, address string) (net.Conn, time.Duration, error) {
+	proxy, err := proxyFor(address)
+	if proxy == nil && err == nil {
+		return d.direct(ctx, address)
+	}
+	var conn net.Conn
+	var took time.Duration
+	if err == nil {
+		conn, took, err = d.tunnel(ctx, proxy, address)
+	}
+	if err != nil {
+		return nil, 0, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	return conn, took, nil
+}
+
+func (d *Dialer) direct(ctx context.Context, address string) (net.Conn, time.Duration, error) {
 	host, port, err := net.SplitHostPort(address)
 	var ips []netip.Addr
 	if err == nil && host == "" {

@@ -117,7 +117,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 // NewClient returns a client that speaks HTTP/2. It does no I/O.
 func NewClient(config ClientConfig) (*Client, error) {
 	tlsConfig, err := identity.ClientTLS(config.Key, config.Server)
-	if err != nil {
+	if err = cmp.Or(err, dial.CheckProxy()); err != nil {
 		return nil, err
 	}
 	tlsConfig.NextProtos = []string{"h2", PinningProtocol}
