@@ -21,7 +21,8 @@ func sendDocument(w *world, from, to *site) {
 	w.Helper()
 	content := strings.Repeat("a bill of lading ", 200_000)
 	var sent struct{ Attachments []struct{ ID string } }
-	from.Decode(from.OK("call", from.name+"/echo", to.name+"/echo", "--attach", w.file("bill", content), "--json"), &sent)
+	bill := w.file("bill", content)
+	from.Decode(from.OK("call", from.name+"/echo", to.name+"/echo", "--attach", bill, "--json"), &sent)
 	copied := filepath.Join(w.TempDir(), "copy")
 	to.OK("document", "get", to.name+"/echo", sent.Attachments[0].ID, copied)
 	if got, _ := os.ReadFile(copied); string(got) != content {

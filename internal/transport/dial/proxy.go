@@ -73,7 +73,8 @@ func proxyFor(address string) (*url.URL, error) {
 	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
 		return nil, nil
 	}
-	return (&httpproxy.Config{HTTPSProxy: setting, NoProxy: except}).ProxyFunc()(&url.URL{Scheme: "https", Host: address})
+	config := httpproxy.Config{HTTPSProxy: setting, NoProxy: except}
+	return config.ProxyFunc()(&url.URL{Scheme: "https", Host: address})
 }
 
 func isPort(text string) bool {
@@ -128,7 +129,8 @@ func askForTunnel(conn net.Conn, proxy *url.URL, address string) error {
 	head, err := readHead(conn)
 	var answer *http.Response
 	if err == nil {
-		answer, err = http.ReadResponse(bufio.NewReader(bytes.NewReader(head)), request) //nolint:bodyclose // It has none.
+		//nolint:bodyclose // It has none.
+		answer, err = http.ReadResponse(bufio.NewReader(bytes.NewReader(head)), request)
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -149,7 +151,8 @@ func readHead(conn net.Conn) (head []byte, _ error) {
 		if _, err := io.ReadFull(conn, next); err != nil {
 			return nil, err
 		}
-		if head = append(head, next[0]); bytes.HasSuffix(head, []byte("\n\r\n")) || bytes.HasSuffix(head, []byte("\n\n")) {
+		head = append(head, next[0])
+		if bytes.HasSuffix(head, []byte("\n\r\n")) || bytes.HasSuffix(head, []byte("\n\n")) {
 			return head, nil
 		}
 	}
