@@ -96,7 +96,8 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 	for i, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"} {
 		helm += fmt.Sprintf(" --set ledger.env[%d].name=%s,ledger.env[%[1]d].value=%[3]s", i, name, os.Getenv(name))
 	}
-	helm += " --set image=ferry:"
+	logins, logIn := k.logins(port)
+	helm += " -f " + logins + " --set image=ferry:"
 	_, err = k.try("", helm+"1 --set ledger.resorces.cpu=1")
 	if err == nil || !strings.Contains(err.Error(), "resorces") {
 		t.Errorf("a misspelt value gave %v", err)
@@ -107,6 +108,8 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 	k.checkKeysAndBudget()
 	k.checkServices()
 	port.Eventually("call port/echo bank/echo --key first", "executed")
+
+	logIn()
 
 	t.Log("an upgrade")
 	const pods = "kubectl get pods -o jsonpath={.items[*].spec.containers[0].image}"

@@ -83,9 +83,9 @@ const (
 	Cause_CAUSE_UNSPECIFIED Cause = 0
 	// The request is malformed or past a size limit.
 	Cause_CAUSE_INVALID Cause = 1
-	// The token is missing, wrong or revoked.
+	// The token is missing, wrong or revoked. With RETRY_SAME_KEY, an OIDC token or a certificate needs renewing.
 	Cause_CAUSE_BAD_TOKEN Cause = 2
-	// The token does not cover the service.
+	// The token does not cover the service, or may only read.
 	Cause_CAUSE_NOT_PERMITTED Cause = 3
 	// The gateway holds all that it may. Nothing was submitted.
 	Cause_CAUSE_GATEWAY_FULL Cause = 4

@@ -15,13 +15,16 @@ service:
 # No two nodes are put in one domain of this kind, if the cluster has enough. They never share a machine.
 spreadOver: topology.kubernetes.io/zone
 
-# Each role takes the same settings. `args` follow the chart's own, and `state` is a volume for all but a node's data.
+# Each role takes the same settings. `args`, `volumes` and `volumeMounts` follow the chart's own.
+# `state` is a volume for all but a node's data.
 ledger:
   # The bucket's credentials go in `env` or `envFrom`, or come with the service account.
   env: []
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 1, memory: 2Gi } }
   nodeSelector: {}
   tolerations: []
@@ -32,6 +35,8 @@ gateway:
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 500m, memory: 512Mi } }
   nodeSelector: {}
   tolerations: []
@@ -41,6 +46,8 @@ relay:
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 250m, memory: 256Mi } }
   nodeSelector: {}
   tolerations: []

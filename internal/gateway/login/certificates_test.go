@@ -50,7 +50,10 @@ func TestOnlyTheAuthoritysCertificateWithTheNameIsTaken(t *testing.T) {
 	for _, c := range []struct {
 		certificate     *logintest.Certificate
 		token, services string
-	}{{pay, "", "echo"}, {branch.Issue(x509.Certificate{URIs: uris}), "", "clerk"}, {pay, n.Token("port"), "clerk echo"}} {
+	}{
+		{pay, "", "echo"}, {branch.Issue(x509.Certificate{URIs: uris}), "", "clerk"},
+		{pay, n.Token("port"), "clerk echo"},
+	} {
 		if info, err := infoAs(n, c.certificate, c.token); strings.Join(info.GetServices(), " ") != c.services {
 			t.Errorf("got %v, %v, want %s", info, err, c.services)
 		}

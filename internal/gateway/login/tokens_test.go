@@ -59,8 +59,8 @@ func TestATokenThatMayOnlyReadChangesNothing(t *testing.T) {
 	n.Expect("call port/echo bank/echo --token-file "+file, 1, "may only read")
 
 	writes := []protoreflect.Name{
-		"Call", "CallBatch", "Withdraw", "Cancel", "Invoke", "Offers", "Vote", "Complete", "Applied", "Disband", "Report",
-		"Upload", "Resume", "Erase",
+		"Call", "CallBatch", "Withdraw", "Cancel", "Invoke", "Offers", "Vote", "Complete", "Applied", "Disband",
+		"Report", "Upload", "Resume", "Erase",
 	}
 	for _, proto := range []protoreflect.FileDescriptor{
 		ferryv1.File_ferry_v1_gateway_proto, ferryv1.File_ferry_v1_documents_proto,

@@ -125,7 +125,7 @@ func tokenLoginFlags(cmd *cobra.Command) func() (registry.Login, error) {
 		case !flags.Changed("certificate-name"):
 			return "", nil
 		case value == "" || !slices.Contains([]string{"DNS", "URI", "email", "CN"}, kind):
-			return "", errors.New("--certificate-name must start with DNS:, URI:, email: or CN:")
+			return "", errors.New("--certificate-name is DNS:, URI:, email: or CN:, and then the name")
 		}
 		return registry.CertificateLogin(*name), nil
 	}

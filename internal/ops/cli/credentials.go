@@ -30,7 +30,7 @@ var loginFlags = []string{"token-file", "oidc-client", "client-certificate"}
 func credentialFlags(cmd *cobra.Command) *credentials {
 	c, flags := new(credentials), cmd.Flags()
 	flags.StringVar(&c.tokenFile, "token-file", "",
-		"the `file` of the app's token, which may be renewed (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+		"the `file` of the app's token, read at each use (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
 	flags.StringVar(&c.oidc.Issuer, "oidc-issuer", "", "get and renew the token at the issuer with this `URL`")
 	flags.StringVar(&c.oidc.ClientID, "oidc-client", "", "the app's client `ID` at that issuer")
 	flags.StringVar(&c.secretFile, "oidc-secret-file", "", "the `file` of that client's secret")

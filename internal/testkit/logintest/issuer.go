@@ -47,7 +47,7 @@ type Issuer struct {
 	key    atomic.Pointer[signingKey]
 }
 
-// NewIssuer serves until the test ends. If $SSL_CERT_FILE is a file of the tests' own, call Trust.
+// NewIssuer serves until the test ends.
 func NewIssuer(t testing.TB) *Issuer {
 	i := &Issuer{Authority: NewAuthority(t), t: t}
 	i.LifeMS.Store(time.Hour.Milliseconds())

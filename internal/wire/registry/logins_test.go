@@ -18,7 +18,8 @@ func TestNoLimitedTokenHasTheHashOfItsSecretOrEntersUnderRules6(t *testing.T) {
 		}
 	}
 	for _, token := range []Token{
-		{Name: "a", Hash: secret, ReadOnly: true}, {Name: "a", Hash: secret, ReadOnly: true, Login: SecretLogin(secret)},
+		{Name: "a", Hash: secret, ReadOnly: true},
+		{Name: "a", Hash: secret, ReadOnly: true, Login: SecretLogin(secret)},
 		with("secret 00"), with("oidc"), with("password a"), with("certificate a\nb"),
 		with(CertificateLogin(strings.Repeat("a", maxLoginBytes))),
 	} {

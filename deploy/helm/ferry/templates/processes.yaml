@@ -108,7 +108,13 @@ spec:
             - { name: state, mountPath: {{ $keys }}/state, subPath: node }
             - { name: data, mountPath: /srv/ferry }
             {{- end }}
+            {{- range $settings.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
+        {{- range $settings.volumes }}
+        - {{ toJson . }}
+        {{- end }}
         - { name: files, configMap: { name: {{ $.Release.Name }}-files } }
         - { name: keys, secret: { secretName: {{ $p.object }}, defaultMode: 288 } }
         {{- if $isNode }}
