@@ -64,7 +64,7 @@ type Client struct {
 	gateways    *failover.Set
 	documents   documentLinks
 	patience    time.Duration
-	credentials *credentials
+	credentials credentials
 	// heard is the last block that the app has been told of.
 	heard atomic.Uint64
 
@@ -87,17 +87,16 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience <= 0 {
 		cfg.Patience = defaultPatience
 	}
-	credentials, err := credentialsOf(cfg)
-	if err != nil {
+	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
+	if err := c.credentials.take(cfg); err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}
-	c := &Client{patience: cfg.Patience, credentials: credentials, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
 	c.pending.turn = make(chan struct{}, 1)
 	for _, set := range []**failover.Set{&c.gateways, &c.documents.Set} {
 		var links []failover.Link
 		for _, gateway := range cfg.Gateways {
-			link, err := credentials.Dial(gateway.Address, gateway.Key)
+			link, err := c.credentials.Dial(gateway.Address, gateway.Key)
 			if err != nil {
 				return nil, fmt.Errorf("client: %w", err)
 			}

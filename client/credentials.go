@@ -24,19 +24,19 @@ type credentials struct {
 	renewals atomic.Uint64
 }
 
-func credentialsOf(cfg Config) (*credentials, error) {
-	c := &credentials{Credentials: failover.Credentials{Certificate: cfg.Certificate, Authorities: cfg.Authorities}}
+func (c *credentials) take(cfg Config) error {
+	c.Certificate, c.Authorities = cfg.Certificate, cfg.Authorities
 	switch {
 	case cfg.TokenSource != nil && cfg.Token != "":
-		return nil, errors.New("give a Token or a TokenSource, not both")
+		return errors.New("give a Token or a TokenSource, not both")
 	case cfg.TokenSource != nil:
 		c.Token = func(ctx context.Context) (string, error) { return c.note(cfg.TokenSource(ctx)) }
 	case cfg.Token != "" || cfg.Certificate == nil:
 		token, err := failover.CleanToken(cfg.Token)
 		c.Token, c.fixed = func(context.Context) (string, error) { return token, nil }, true
-		return c, err
+		return err
 	}
-	return c, nil
+	return nil
 }
 
 func (c *credentials) note(token string, err error) (string, error) {

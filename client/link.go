@@ -19,8 +19,8 @@ func Dial(gateway Gateway, token string) (*Link, error) { return Config{Token: t
 
 // Dial returns a link that has the Config's credentials.
 func (cfg Config) Dial(gateway Gateway) (*Link, error) {
-	credentials, err := credentialsOf(cfg)
-	if err != nil {
+	var credentials credentials
+	if err := credentials.take(cfg); err != nil {
 		return nil, fmt.Errorf("client: %w", err)
 	}
 	link, err := credentials.Dial(gateway.Address, gateway.Key)
