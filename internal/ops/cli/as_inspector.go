@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +21,24 @@ func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector,
 		in, err := inspect.Open(network, a.layout())
 		if err == nil {
 			defer in.Close()
+			in.LateAfter = a.lateAfter
 			err = run(in, args)
 		}
 		return withoutAdminKey(err)
 	})
 	return cmd
+}
+
+// lateFlag adds --late.
+func (a *app) lateFlag(cmd *cobra.Command) {
+	cmd.Flags().Func("late", "count a call as late after this `duration` (default 5s, or more for slow ledgers)",
+		func(text string) (err error) {
+			a.lateAfter, err = time.ParseDuration(text)
+			if err == nil && (a.lateAfter < time.Millisecond || a.lateAfter > inspect.LatestTarget) {
+				err = fmt.Errorf("it must be from 1ms to %v", inspect.LatestTarget)
+			}
+			return err
+		})
 }
 
 func withoutAdminKey(err error) error {

@@ -19,13 +19,14 @@ func (a *app) consoleCommand() *cobra.Command {
 		Args: Arguments(0, 0),
 	}
 	port := cmd.Flags().Uint16("port", 0, "the `port` to listen on (default any free one)")
+	a.lateFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a.serveWithPlainLog(cmd)
 		network, err := a.network()
 		if err != nil {
 			return err
 		}
-		url, wait, err := console.Start(cmd.Context(), network, a.layout(), *port)
+		url, wait, err := console.Start(cmd.Context(), network, a.layout(), *port, a.lateAfter)
 		if err != nil {
 			return withoutAdminKey(err)
 		}
@@ -44,7 +45,7 @@ func (a *app) startConsole(
 	ctx context.Context, network *netfile.Network, port uint16,
 ) (url string, stop func() error, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	url, wait, err := console.Start(ctx, network, a.layout(), port)
+	url, wait, err := console.Start(ctx, network, a.layout(), port, a.lateAfter)
 	if errors.Is(err, inspect.ErrNoAdminKey) {
 		wait, err = func() error { return nil }, nil
 	}

@@ -17,6 +17,7 @@ func (a *app) doctorCommand() *cobra.Command {
 a few blocks to tell what is stuck from what is on its way, and exits 1 if it finds anything.`,
 		Args: Arguments(0, 0),
 	}
+	a.lateFlag(cmd)
 	return a.inspectCommand(cmd, func(in *inspect.Inspector, _ []string) error {
 		diagnosis, s, err := in.Diagnose(cmd.Context())
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +51,8 @@ type app struct {
 	Options
 	json  bool
 	paths netfile.Layout
+	// lateAfter is zero unless the command has --late.
+	lateAfter time.Duration
 	// log is standard error, once the command has begun to serve.
 	log *telemetry.Log
 }

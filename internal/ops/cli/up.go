@@ -85,6 +85,7 @@ func (a *app) upCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&host, "host", "", "run only the processes that the network file puts on this `host`")
 	cmd.Flags().BoolVar(&restart, "restart", true, "start a process again if it ends")
+	a.lateFlag(cmd)
 	cmd.Flags().Uint16Var(&consolePort, "console-port", 0,
 		"the web console's `port` on loopback (default any free one)")
 	return cmd

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,11 +32,12 @@ const maxTraces = 16
 
 // Start serves the console until ctx ends, and wait then returns. Browsers cannot pin a key, so the console is plain
 // HTTP on loopback. The token is the fragment of url, which a browser never sends, so it stays out of logs.
+// A lateAfter of zero leaves the inspector its own target.
 func Start(
-	ctx context.Context, network *netfile.Network, layout netfile.Layout, port uint16,
+	ctx context.Context, network *netfile.Network, layout netfile.Layout, port uint16, lateAfter time.Duration,
 ) (url string, wait func() error, err error) {
 	files, _ := fs.Sub(page, "page") // the name is valid
-	source, err := openSource(network, layout)
+	source, err := openSource(network, layout, lateAfter)
 	if err != nil {
 		return "", nil, err
 	}

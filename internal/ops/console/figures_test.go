@@ -205,6 +205,39 @@ func TestTheCallsTableKeepsItsDecimalsItsFocusAndItsFiguresOnAPhone(t *testing.T
 	page.holds("document.activeElement == last")
 
 	page.do(chromedp.EmulateViewport(375, 650))
-	page.holds(`[...document.querySelectorAll("#calls th")].find((th) => th.innerText == "Rolled back").
-		getBoundingClientRect().right < 375`)
+	page.holds(`[...document.querySelectorAll("#calls td[data-heading='Rolled back']")].
+		filter((td) => td.offsetWidth > 0 && td.getBoundingClientRect().right < 375).length == 2`)
+}
+
+func TestNoTableOfCallsScrollsSidewaysWhateverARefusalSays(t *testing.T) {
+	o := testnet.Running(t, "--service", "customs/desk=retorts")
+	refusal := strings.Repeat("the manifest lacks a seal, ", 4) + strings.Repeat("x", 120)
+	send(o, 10, client.Call{To: "customs/desk", Payload: []byte(refusal)})
+	page := browse(o, serve(o))
+	page.shows("calls", "port → customs 10 10")
+	page.run(`document.querySelector("#calls [data-name='port customs'] button").click()`)
+	page.shows("route", "the manifest lacks a seal")
+	for _, width := range []int64{1366, 1001, 768, 375, 320} {
+		page.do(chromedp.EmulateViewport(width, 650))
+		page.holds(`[document.documentElement, ...document.querySelectorAll("#calls-panel .scroll")].
+			every((box) => box.scrollWidth <= box.clientWidth)`)
+	}
+}
+
+func TestTheOperatorSaysWhenACallIsLate(t *testing.T) {
+	o := testnet.Running(t)
+	for _, wrong := range []string{"0s", "-1s", "6m", "soon"} {
+		o.Expect("doctor --late="+wrong, 2, "--late")
+	}
+	relay := o.Group.Process("relay-0")
+	o.Pause(relay)
+	send(o, 3, client.Call{To: "customs/echo"})
+	wake.Sleep(o.Context(), 6*time.Second) // They are then late by the usual target.
+	o.Must(relay.Signal(syscall.SIGCONT))
+	for late, want := range map[string][2]string{"4m": {"3 0 0", "5 min"}, "900ms": {"3 0 3 (100%)", "1 s"}} {
+		page := browse(o, serve(o, "--late", late))
+		page.shows("calls", "port → customs "+want[0])
+		page.run(`document.querySelector("#calls [data-name='port customs'] button").click()`)
+		page.shows("route", "late is over "+want[1])
+	}
 }

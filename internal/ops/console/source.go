@@ -25,7 +25,8 @@ const (
 
 // source is an inspector that follows the network file, members' records and the admin keys.
 type source struct {
-	layout netfile.Layout
+	layout    netfile.Layout
+	lateAfter time.Duration
 	// network is the latest, and unread why the files could not be read, if so.
 	network atomic.Pointer[netfile.Network]
 	unread  atomic.Pointer[error]
@@ -38,13 +39,21 @@ type source struct {
 	recent    []*inspect.Snapshot
 }
 
-func openSource(network *netfile.Network, layout netfile.Layout) (_ *source, err error) {
-	s := &source{layout: layout}
+func openSource(network *netfile.Network, layout netfile.Layout, lateAfter time.Duration) (_ *source, err error) {
+	s := &source{layout: layout, lateAfter: lateAfter}
 	s.network.Store(network)
 	s.unread.Store(new(error))
 	s.keysStamp = s.stampKeys(network)
-	s.inspector, err = inspect.Open(network, layout)
+	s.inspector, err = s.open(network)
 	return s, err
+}
+
+func (s *source) open(network *netfile.Network) (*inspect.Inspector, error) {
+	in, err := inspect.Open(network, s.layout)
+	if err == nil {
+		in.LateAfter = s.lateAfter
+	}
+	return in, err
 }
 
 // follow keeps network up to date until ctx ends, whether or not a page is open.
@@ -68,7 +77,7 @@ func (s *source) update() error {
 	if network == s.inspector.Network() && stamp == s.keysStamp {
 		return unread
 	}
-	next, err := inspect.Open(network, s.layout)
+	next, err := s.open(network)
 	if err != nil {
 		return errors.Join(unread, err)
 	}

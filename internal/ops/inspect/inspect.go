@@ -23,6 +23,9 @@ const ReadTimeout = 5 * time.Second
 
 // Inspector reads one network. It is safe for concurrent use, and keeps its connections until Close.
 type Inspector struct {
+	// LateAfter is the time after which a call is late, if it is set before the first read. It is at most LatestTarget.
+	LateAfter time.Duration
+
 	network *netfile.Network
 	// Both are by ledger.
 	admins map[string]*admin.Admin
@@ -34,7 +37,7 @@ var ErrNoAdminKey = errors.New("no admin key")
 
 // Open loads the admin keys that are in layout. Nothing is connected until it is first read.
 func Open(network *netfile.Network, layout netfile.Layout) (*Inspector, error) {
-	in := &Inspector{network, map[string]*admin.Admin{}, map[string][]probe{}}
+	in := &Inspector{network: network, admins: map[string]*admin.Admin{}, probes: map[string][]probe{}}
 	for _, l := range admin.Held(network, layout) {
 		client, err := admin.Dial(network, layout, l)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	tallyv1 "tidewater.example/ferry/api/ferry/tally/v1"
 	"tidewater.example/ferry/api/ferry/tally/v1/tallyv1connect"
@@ -98,6 +99,9 @@ type Unanswered struct {
 // usualTargetMS holds for ledgers whose blocks leave time for it.
 const usualTargetMS = 5000
 
+// LatestTarget is the last bound by which nodes count calls.
+const LatestTarget = 5 * time.Minute
+
 // askRecent asks a node that has just answered. One of an earlier release has nothing to say.
 func (p probe) askRecent(ctx context.Context) *tallyv1.RecentResponse {
 	recent, _ := tallyv1connect.NewTallyServiceClient(p.link.Client).Recent(ctx, &tallyv1.RecentRequest{})
@@ -144,14 +148,15 @@ func unansweredOf(source string, open *tallyv1.Unanswered) Unanswered {
 	return Unanswered{pair, open.Index, open.Calls, open.WaitedMs}
 }
 
-// targetOf is the first bound that is no less than the usual target, nor than twice what the ledgers' blocks take.
+// targetOf is the first bound that is no less than the operator's target. Without one, it is no less than the usual
+// target, nor than twice what the ledgers' blocks take.
 func (in *Inspector) targetOf(s *Snapshot, bounds []int64, ledgers ...string) (targetMS int64) {
 	for _, name := range ledgers {
 		if listed := in.network.Ledger(name); listed != nil {
 			targetMS += 2 * (s.Ledger(name).interval(listed) + listed.Finality()).Milliseconds()
 		}
 	}
-	targetMS = max(targetMS, usualTargetMS)
+	targetMS = cmp.Or(in.LateAfter.Milliseconds(), max(targetMS, usualTargetMS))
 	if at, _ := slices.BinarySearch(bounds, targetMS); at < len(bounds) {
 		return bounds[at]
 	}

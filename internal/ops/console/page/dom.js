@@ -57,6 +57,8 @@ function isSelected(node) {
 
 /** @type {(table: HTMLElement, headings: string[], rows: HTMLElement[], note: string) => void} */
 export function fillTable(table, headings, rows, note) {
+  // A narrow page shows each cell under its own heading.
+  for (const made of rows) [...made.children].forEach((cell, at) => cell.setAttribute("data-heading", headings[at] ?? ""));
   const head = named("", element("tr", "", ...headings.map((heading) => element("th", "", heading))));
   show(table, ...(note ? [element("caption", "quiet", note)] : []), ...(rows.length > 0 ? [head, ...rows] : []));
 }
