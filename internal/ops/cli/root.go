@@ -130,6 +130,7 @@ func (a *app) root() *cobra.Command {
 		a.adminCommand(),
 		a.memberCommand(),
 		a.proceedCommand(),
+		a.kitCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
 		a.vouchCommand(),
