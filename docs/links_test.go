@@ -36,7 +36,7 @@ func TestThePackagesHoldTheAPIAndEveryLinkTarget(t *testing.T) {
 func checkLinks(t *testing.T, root string) {
 	t.Helper()
 	var pages []string
-	for _, pattern := range []string{"*.md", "*/*.md", "docs/*/*.md", "examples/*/*.md", "experiments/*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "*/*/*.md", "internal/*/*/README.md"} {
 		matches, err := filepath.Glob(filepath.Join(root, pattern))
 		must(t, err)
 		pages = append(pages, matches...)

@@ -133,7 +133,7 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	must(t, err)
 	for _, file := range append(units,
 		"operate/cli.md", "operate/network-file.md", "operate/deployment.md",
-		"on-call/runbook.md", "on-call/metrics.md", "on-call/console.md") {
+		"on-call/runbook.md", "on-call/recovery.md", "on-call/metrics.md", "on-call/console.md") {
 		for _, named := range found(flag, read(t, file)) {
 			if !slices.Contains(known, named) {
 				t.Errorf("%s names %s, which no command takes", file, named)

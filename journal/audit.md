@@ -643,7 +643,7 @@ Those were matched to their successors by name, and about a dozen were read. The
 | A standby's takeover from expiring calls had another workload. | **Restored,** beside the new one. |
 | The judge charges a call at most 8 s for the time in which every relay is paused. | Kept. P5 assumes a relay, so the old check failed a right product on a slow machine. The pause now takes about 6 s, and up to 8 s the two checks are the same. Past that, nothing bounds the two rotations in it. |
 | The bench counts a call as on the floor if a block on demand is a quarter of an interval late. | Kept. The floor itself became earlier, by half an interval on average for each block. No latency, excess or verdict depends on it. |
-| A node that alone reaches the archive starts before a third node does. | Kept, but **the promise is narrower,** since a warm start asks nobody. [The manual](../docs/on-call/starts.md#what-no-start-can-tell) now says so. |
+| A node that alone reaches the archive starts before a third node does. | Kept, but **the promise is narrower,** since a warm start asks nobody. [The manual](../docs/internals/stale-data.md#what-no-start-can-tell) now says so. |
 | The test of a silent proposer also mutes a second node at first. | Sound. The test is new since the release, and asserts the same. |
 | The checker allows for calls that a gateway passes, and the judge times a worker's stall from its hand-over. | They follow W4 and W6. The judge **no longer bounds the stall of a call that was never handed over,** except by its deadline. |
 | The audit's operator names its own absent members at a cold start. | Sound. It never names an audited ledger, and the limit on a silence is the same. |

@@ -20,7 +20,7 @@ below the block. A recovery writes stops and then reads. So either the validator
 | Both requests at once | The gate may be read before the stop, and the copy land after the recovery's reading. |
 | Leases, or other members as witnesses | A lease is unsound across a pause. Witnesses hold only hashes, and make a third member's outage ours. |
 
-The one copy that a validator writes over is its own of the same decision. Its result may differ: validators that [ran the wrong program](../docs/operate/cometbft.md#validators-that-disagree) could otherwise never sign that block.
+The one copy that a validator writes over is its own of the same decision. Its result may differ: validators that [ran the wrong program](../docs/on-call/runbook.md#validators-that-disagree) could otherwise never sign that block.
 
 A node opens each gate once, and notes that in `gates.json`. If every start opened it, a bare mount point would pass for a new archive. The store is probed first, and `admin upgrade` asks each node for the
 result, since a store that failed only at the upgrade would halt the ledger.

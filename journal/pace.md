@@ -11,7 +11,7 @@ All trials here ran on 32 cores of an AMD EPYC that ran nothing else, one trial 
 
 ## The roofline
 
-With off-site blocks, a block takes 100 ms from its cut to its attestation. Agreeing is 28 of that. The other 72 are two requests to the archive in turn, since [the gate is read only after the copy has landed](../docs/on-call/disasters.md#the-fence).
+With off-site blocks, a block takes 100 ms from its cut to its attestation. Agreeing is 28 of that. The other 72 are two requests to the archive in turn, since [the gate is read only after the copy has landed](../docs/internals/stale-data.md#the-fence).
 A hop, from a cut to the next ledger's proposer, is then 125 to 150 ms.
 
 With unrelated phases a call waits half an interval at each of three cuts. So its median is one and a half intervals, two hops and an attestation: about 680 ms at 200, and 600 at 150.

@@ -57,7 +57,7 @@ A settlement has one more means, since a ledger executes no call after its deadl
 | In `sign`, as a wait | The admin would have gone through its records before the deadline. |
 
 So the draft carries the deadlines that are still to come, and no block's result changes. Earlier releases refuse a field that they do not know. They therefore cannot sign such a draft, which enforces the rule on them too,
-and the signed file drops the field so that they can apply and verify it. [The manual](../docs/on-call/disasters.md#if-the-ledger-cannot-be-stopped) lists what the rule leaves open.
+and the signed file drops the field so that they can apply and verify it. [The manual](../docs/on-call/recovery.md#if-the-ledger-cannot-be-stopped) lists what the rule leaves open.
 
 ## What was not deleted
 

@@ -302,7 +302,7 @@ func TestValidatorsThatASettlementHasStoppedConfirmNothing(t *testing.T) {
 	e.expectStopped(e.machines)
 }
 
-// Promise 1. The steps are those of docs/on-call/generations.md.
+// Promise 1. The steps are those of docs/on-call/recovery.md.
 func TestALedgerThatAMistakenVouchHasStoppedComesBackWhole(t *testing.T) {
 	e := newEstate(t)
 	mistaken := e.machines[3]

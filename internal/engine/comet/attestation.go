@@ -28,7 +28,7 @@ var (
 		"keep every node's data, and see \"Frozen peer\" in docs/on-call/runbook.md")
 	// errDisputed means that any validator's data may be among the last sound copies.
 	errDisputed = errors.New("over a third of the validators executed it differently from this node, and no quorum " +
-		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/operate/cometbft.md")
+		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/on-call/runbook.md")
 )
 
 // unattested is a decided block that is gathering validators' signatures.

@@ -196,7 +196,7 @@ func TestAClaimHoldsNoEmptiedNodeOnceTheGenerationHasGoneOn(t *testing.T) {
 	c.stop(0, 1)
 	c.start(2, 3)
 	c.until("it has heard the claim", func() bool {
-		return strings.Contains(c.log.String(), `another generation: see docs/on-call/generations.md" node=2`)
+		return strings.Contains(c.log.String(), `another generation: see docs/on-call/recovery.md" node=2`)
 	})
 	c.start(0, 1)
 	c.audit(2, c.save(2))

@@ -84,7 +84,7 @@ func (n *node) noteStranger(s generation.Stranger, isStranger bool) {
 	known := n.greetings.strangers
 	at := slices.IndexFunc(known, func(other generation.Stranger) bool { return other.Name == s.Name })
 	if isStranger && (at < 0 || known[at].Generation != s.Generation) {
-		n.cfg.Logger.Warn("a node is in another generation: see docs/on-call/generations.md",
+		n.cfg.Logger.Warn("a node is in another generation: see docs/on-call/recovery.md",
 			"peer", s.Name, "theirs", s.Generation, "own", n.cfg.generation)
 	}
 	switch {

@@ -135,7 +135,7 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 			"absent ones with `ferry proceed %s --without NAME,...`", l.Name)
 	case disputed >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[disputed].Name, l.Down[disputed].Cause)
-		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/operate/cometbft.md"
+		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/on-call/runbook.md"
 	case len(silent) > 0:
 		f.Next = startAdvice(silent)
 	case l.Own:

@@ -37,7 +37,7 @@ func crowdedSite(l *Ledger, planned *netfile.Ledger, site string, held []string,
 		fmt.Sprintf("losing the site %s would halt it: %d of its %d validators are there, and it can spare %d: %q",
 			site, len(held), l.Validators.Total, bearable, held),
 		"spread the validators over four sites or more, each with under a third of them, "+
-			"as docs/on-call/disasters.md shows")
+			"as docs/operate/deployment.md shows")
 	if len(held) == int(l.Validators.Total) && !planned.OffSite {
 		f.Next += "; until then, that loss also destroys confirmed calls, unless the ledger has off-site blocks"
 	}
