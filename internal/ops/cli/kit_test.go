@@ -43,7 +43,9 @@ func TestAKitHasWhatCannotBeMadeAgainAndNothingThatAges(t *testing.T) {
 	node := func(i int) []string {
 		l := o.Network().Ledger("port")
 		dir := "keys/processes/" + l.Nodes[i].Name
-		return []string{dir + "/archive.json", dir + "/identity.key", dir + "/validators/" + l.Validators[i].String() + ".key"}
+		return []string{
+			dir + "/archive.json", dir + "/identity.key", dir + "/validators/" + l.Validators[i].String() + ".key",
+		}
 	}
 
 	one, whole := filepath.Join(kits, "one.tar"), filepath.Join(kits, "whole.tar")

@@ -64,7 +64,8 @@ func (k Kit) AddProcess(layout netfile.Layout, p netfile.Process) error {
 // AddPeople adds the admins' keys, the record keys and the apps' tokens, and returns their paths.
 func (k Kit) AddPeople(layout netfile.Layout) ([]string, error) {
 	people := Kit{}
-	err := people.add(layout.Keys, usual.Keys, "ledgers/*/admin.key*", "ledgers/*/tokens/*.token", "members/*/record.key*")
+	err := people.add(layout.Keys, usual.Keys,
+		"ledgers/*/admin.key*", "ledgers/*/tokens/*.token", "members/*/record.key*")
 	maps.Copy(k, people)
 	return slices.Sorted(maps.Keys(people)), err
 }
