@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/ops/telemetry"
+	"tidewater.example/ferry/internal/transport/dial"
 )
 
 // Options are what a binary adds to the standard command line.
@@ -50,6 +52,8 @@ type app struct {
 	Options
 	json  bool
 	paths netfile.Layout
+	// lateAfter is zero unless the command has --late.
+	lateAfter time.Duration
 	// log is standard error, once the command has begun to serve.
 	log *telemetry.Log
 }
@@ -127,6 +131,7 @@ func (a *app) root() *cobra.Command {
 		a.adminCommand(),
 		a.memberCommand(),
 		a.proceedCommand(),
+		a.kitCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
 		a.vouchCommand(),
@@ -182,7 +187,7 @@ func (a *app) unloaded(err error) error {
 
 // checkFlags makes the checks of cobra's own first, so that they too exit as mistakes in the command line.
 func checkFlags(cmd *cobra.Command, _ []string) error {
-	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+	if err := cmp.Or(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), dial.CheckProxy()); err != nil {
 		return usageError{err}
 	}
 	return refuseEmpty(cmd)
