@@ -255,12 +255,12 @@ def undo_restore(hosts: Hosts) -> None:
 
 
 def restore_ledgers(hosts: Hosts, survivor: int) -> None:
-    """Runs `ferry restore` on some hosts, with the data of one more."""
+    """Runs `ferry restore` on some hosts, with the data of one more. The ledgers have no fence, and all their nodes are killed first."""
     assert not kill([*hosts, survivor]), "a process had ended by itself"
 
     def give(h: int, name: str) -> None:
         sh(f"cp -a {survivor}/net/data/{name} {h}/{name}"
-           f" && ./audit restore {name.split('.')[0]} {h}/{name} --dir {h}/net")
+           f" && ./audit restore {name.split('.')[0]} {h}/{name} --dir {h}/net --old-validators-gone")
 
     jobs = [(h, name) for h in hosts for _, name in processes[survivor]]
     list(ThreadPoolExecutor().map(lambda job: give(*job), jobs))
