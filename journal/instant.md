@@ -7,7 +7,7 @@ Nor can it hold `instant`, whose 300 members are estimated to need 200 cores in 
 
 **With cores to spare, which windows of `instant` miss 2.5 s, and where do their slowest calls wait?** Hosts of four cores were full in earlier trials at a slower pace. So this takes the scenario's 75 hosts with eight each, and one of four that only checks.
 
-## The one trial
+## The first trial
 
 Seed 90201, 25 hosts on each continent, round trips of 85, 170 and 210 ms, and 0.01% of packets lost. The build had the 200 ms pace, early offers and grants.
 It made 4,312,662 calls and broke no promise. **It missed 4.38% of them, so no window has a p99.9.** 163,162 were refused, 23,826 expired and 1,803 stalled.
@@ -31,3 +31,5 @@ What it does show:
 - A restarted validator took 19 to 24 s to vote.
 
 We could not tell the stolen time's share of these from Ferry's own, and fetched only part of the record.
+
+A second trial's build and data were lost with a machine, so nothing of it can be checked. [Later trials](where-the-time-goes.md) measured where the time goes.

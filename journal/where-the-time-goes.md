@@ -8,3 +8,115 @@ One machine of 32 cores holds an eighth of the members, with no real round trips
 **Among 300 members on three continents, in which phase do the typical call and the slowest 1% wait, what are the machines doing meanwhile, and how much of the tail is left where little is stolen?**
 
 Ferry took 156 cores on average in that trial, and hosts of four cores were full in earlier ones. So the smallest cluster that answers this is the scenario's 75 hosts with eight cores each, and one of four that only checks.
+
+## The hosts
+
+They were AMD EPYC virtual machines with 32 GiB, 25 on each continent, with round trips of 85, 170 and 210 ms and 0.01% of packets lost between continents. A round trip within one took 2 ms.
+Each ledger's nodes, gateways, workers and bucket were at one site, so a host ran 16 or 17 nodes, 8 gateways and 2 relays. Their traffic went through tunnels that used their own cores, and speeds differ between hosts by up to a factor of two.
+The clocks were set once beforehand, and agreed within 4 ms. About 20 processes were profiled in calm.
+
+## The limit
+
+A block needs four trips of 1 ms, two syncs of 1 ms, and then two requests in turn to a bucket that takes 15 to 40 ms, by a quorum of its validators. That is about 70 ms.
+A call needs three blocks, its route's round trip, two trips to its gateway, and a worker's 20 to 200 ms if it has one. Computing and sending count as nothing: at the cut-off Ferry has 600 cores for 180 cores' work.
+`experiments/members/where.py` draws those for the trial's own calls, and prints the tables from the bench's report, whose [terms](../docs/review/scenarios.md#where-the-time-goes) they use.
+
+| The limit, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| With each block cut at once | 372 | 596 | 623 |
+| With a wait of up to 200 ms for each of the three, as the pace asks | 656 | 987 | 1,083 |
+
+## The first table
+
+This is `6126bf9c` with seed 90301, once. It made 4,311,607 calls and broke no promise. **It missed the target in every window,** and 0.62% of its calls were refused, expired or stalled. The hypervisors stole 18% of the hosts' time.
+In calm the median call took 3.0 times the limit, or 1.7 times that with the pace. "Never" means that too many calls were missed for that quantile.
+
+|  | Calm | Cut-off | Patching | Silent-host | Lost-host |
+| --- | --- | --- | --- | --- | --- |
+| **Calls:** p50, p99, p99.9, ms | 1,109, 2,435, 3,844 | 2,102, never, never | 1,210, 3,173, 4,813 | 1,079, 6,141, 10,353 | 1,153, 3,126, 10,834 |
+| heard within 2.5 s | 99.16% | 59.65% | 97.05% | 96.55% | 97.75% |
+| refused, expired, stalled | 81, 0, 0 | 24,473, 829, 323 | 36, 0, 0 | 23, 219, 199 | 187, 0, 0 |
+| **A call's phases:** p50, p99, and the mean of the slowest 1%, ms |  |  |  |  |  |
+| sent, to the source's cut | 149, 595, 462 | 201, 2,524, 1,044 | 158, 689, 518 | 146, 705, 867 | 153, 645, 1,602 |
+| saved: cut to attested | 125, 417, 283 | 181, 2,516, 2,249 | 142, 677, 688 | 120, 1,540, 1,394 | 137, 617, 507 |
+| carried, to the destination's cut | 190, 649, 468 | 292, 2,988, 4,825 | 192, 761, 559 | 181, 927, 467 | 188, 621, 258 |
+| arrived, to the cut with a worker's vote | 0, 782, 554 | 0, 3,309, 1,456 | 0, 908, 504 | 0, 912, 1,968 | 0, 831, 584 |
+| decided: cut to attested | 138, 436, 202 | 292, 3,135, 979 | 163, 790, 511 | 133, 1,578, 537 | 153, 709, 330 |
+| carried back, to the source's cut | 188, 635, 540 | 262, 1,904, 1,383 | 189, 666, 527 | 179, 872, 1,017 | 188, 600, 363 |
+| settled: cut to attested | 123, 415, 292 | 176, 2,451, 1,171 | 140, 673, 571 | 118, 1,137, 1,220 | 134, 639, 589 |
+| told to the app | 3, 137, 112 | 5, 507, 153 | 4, 169, 37 | 3, 245, 235 | 3, 178, 1,388 |
+| **The ledgers' means: half, 90%, the last, ms** |  |  |  |  |  |
+| sent, to the source's cut | 168, 223, 554 | 195, 273, 1,057 | 170, 243, 440 | 150, 227, 598 | 159, 238, 2,723 |
+| saved: cut to attested | 114, 180, 461 | 147, 242, 1,769 | 130, 223, 508 | 112, 166, 929 | 123, 182, 1,269 |
+| carried, to the destination's cut | 223, 282, 455 | 278, 366, 1,548 | 209, 275, 459 | 191, 258, 562 | 208, 269, 825 |
+| arrived, to the cut with a worker's vote | 0, 191, 793 | 0, 246, 639 | 0, 199, 355 | 0, 177, 658 | 0, 191, 1,066 |
+| decided: cut to attested | 113, 180, 442 | 146, 236, 1,761 | 130, 221, 510 | 112, 161, 856 | 122, 181, 1,219 |
+| carried back, to the source's cut | 225, 283, 359 | 273, 343, 1,191 | 208, 275, 372 | 193, 261, 625 | 204, 263, 806 |
+| settled: cut to attested | 112, 176, 433 | 141, 231, 1,382 | 127, 216, 471 | 109, 157, 783 | 120, 174, 1,082 |
+| told to the app | 2, 12, 240 | 3, 15, 315 | 3, 16, 114 | 2, 10, 160 | 3, 11, 2,672 |
+| **The nodes' means: half, 90%, the last** |  |  |  |  |  |
+| cut to decided, ms | 20.2, 55.1, 1,922.8 | 29.5, 94.1, 2,878.7 | 28.1, 68.6, 505.1 | 18.6, 48.2, 2,881.9 | 22.7, 43.1, 1,945.7 |
+| executing, ms | 2.1, 16.0, 4,392.9 | 4.0, 16.5, 607.4 | 2.5, 10.3, 1,915.4 | 2.0, 12.2, 654.0 | 2.4, 9.5, 344.8 |
+| copying to the archive, ms | 74.0, 124.7, 991.5 | 91.0, 179.1, 702.4 | 84.1, 136.2, 948.3 | 73.1, 131.8, 592.9 | 79.6, 119.1, 689.6 |
+| stored to attested, ms | 81.1, 125.4, 352.5 | 96.1, 163.1, 512.1 | 86.5, 122.1, 255.4 | 81.5, 117.4, 743.3 | 87.9, 117.2, 738.1 |
+| a thread's wait for its turn, ms | 0.2, 1.0, 4.4 | 0.3, 0.8, 2.4 | 0.2, 0.6, 2.6 | 0.1, 0.7, 2.6 | 0.2, 0.6, 7.8 |
+| **The hosts: half, 90%, the most** |  |  |  |  |  |
+| computing, % | 20.7, 26.5, 32.9 | 23.6, 30.5, 38.9 | 23.5, 29.3, 35.0 | 21.8, 27.6, 32.5 | 21.2, 26.2, 29.9 |
+| in system calls, % | 17.9, 21.2, 23.2 | 19.2, 24.5, 26.8 | 18.5, 21.5, 23.6 | 17.0, 19.8, 23.0 | 17.4, 19.8, 21.7 |
+| in interrupts, % | 3.2, 3.6, 4.0 | 3.5, 3.9, 4.2 | 3.3, 3.8, 4.2 | 3.2, 3.7, 4.2 | 3.3, 3.6, 4.1 |
+| stolen, % | 12.9, 41.8, 54.2 | 17.0, 32.6, 53.5 | 14.2, 33.0, 56.4 | 9.9, 38.5, 58.0 | 18.3, 33.7, 66.9 |
+| idle for the disk, % | 1.4, 2.0, 6.7 | 1.4, 1.8, 4.0 | 1.5, 2.1, 6.7 | 1.4, 2.0, 3.7 | 1.4, 2.0, 4.4 |
+| idle, % | 40.5, 58.0, 69.6 | 33.8, 45.5, 57.0 | 37.0, 50.3, 60.2 | 43.7, 58.1, 80.9 | 36.4, 52.3, 62.8 |
+| used by the network's processes, % | 26.4, 35.2, 38.8 | 30.3, 37.3, 42.8 | 28.5, 35.3, 38.6 | 25.9, 33.0, 37.5 | 26.6, 32.5, 35.7 |
+| used by the load and buckets, % | 5.7, 8.9, 11.1 | 6.2, 10.2, 13.3 | 5.7, 8.6, 13.1 | 5.4, 7.9, 12.0 | 5.6, 7.9, 10.4 |
+| some thread waits for a core, % | 25.3, 50.2, 70.0 | 33.6, 47.8, 62.5 | 29.8, 45.3, 65.2 | 23.9, 44.8, 66.0 | 29.3, 42.9, 67.0 |
+| some thread waits for the disk, % | 3.8, 11.5, 17.9 | 4.4, 9.2, 14.3 | 4.3, 9.8, 15.4 | 3.4, 11.3, 17.4 | 5.2, 8.7, 19.6 |
+| the disk is busy, % | 22.6, 49.3, 57.7 | 25.9, 39.8, 56.4 | 25.3, 37.1, 53.5 | 20.8, 42.9, 58.2 | 26.3, 38.6, 66.9 |
+| sent, MB/s | 43.2, 55.0, 78.1 | 69.8, 94.0, 127.6 | 49.1, 115.0, 126.0 | 47.0, 99.9, 129.1 | 46.6, 91.9, 118.2 |
+| segments sent again, % | 0.0, 0.1, 0.8 | 0.0, 0.1, 0.3 | 0.0, 0.0, 0.3 | 0.0, 0.0, 0.4 | 0.0, 0.0, 1.4 |
+| a bucket's request over its delay, ms | 1.7, 5.3, 27.1 | 2.4, 10.9, 15.8 | 1.5, 5.3, 10.3 | 1.4, 3.9, 10.2 | 1.6, 3.7, 63.0 |
+| the latest sample, ms | 2.8, 15.2, 118.6 | 7.5, 35.9, 358.5 | 5.6, 22.6, 1,295.7 | 3.2, 15.0, 71.0 | 7.0, 22.1, 230.3 |
+| **What met the slowest 1%** |  |  |  |  |  |
+| a fault | 0% | 58% | 94% | 100% | 3% |
+| a machine waited for its disk | 0% | 0% | 0% | 0% | 0% |
+| a machine's cores were full | 0% | 0% | 0% | 0% | 0% |
+| a machine's time was stolen | 100% | 42% | 6% | 0% | 97% |
+| none of these | 0% | 0% | 0% | 0% | 0% |
+| **By the most stolen from a call's hosts:** calls; p50, p99, p99.9, ms |  |  |  |  |  |
+| under 5% | 0 | 0 | 0 | 2; 589, 626, 626 | 0 |
+| under 10% | 3; 805, 891, 891 | 14; 835, 1,124, 1,124 | 5; 771, 829, 829 | 2; 537, 857, 857 | 11; 770, 1,028, 1,028 |
+| under 20% | 384; 732, 1,601, 2,245 | 887; 814, 1,561, 2,007 | 3,253; 872, 1,480, 3,953 | 3,838; 746, 1,127, 1,296 | 7,505; 791, 1,204, 1,453 |
+| under 40% | 49,054; 939, 1,829, 2,349 | 220,326; 1,878, never, never | 210,507; 1,071, 2,086, 2,838 | 128,542; 895, 1,634, 1,890 | 183,028; 965, 1,774, 2,139 |
+| more | 350,220; 1,137, 2,477, 3,928 | 797,640; 2,184, never, never | 506,355; 1,288, 3,441, 4,966 | 468,440; 1,150, 6,667, 11,577 | 669,785; 1,231, 3,421, 11,548 |
+
+| Seconds until | Half, 90%, the last | The last |
+|---|---|---|
+| hosts started | 19.8, 30.4, 35.1 | node55 |
+| nodes voted again after patching | 2.8, 8.1, 28.9 | small-39.node0 |
+| nodes voted again after lost-host | 5.0, 8.8, 11.2 | hub-4.node1 |
+| ledgers drained | 1.0, 1.5, 3.1 | member-2 |
+
+## Why the last were last
+
+**The hubs' blocks are the bottleneck, and they wait for their bytes to move.** The hosts were idle for a third of the cut-off, and no slow call met a host whose cores were full.
+A hub's block took 64 ms from its cut to its attestation, and 73 ms more for each MB, with a correlation of 0.86 over 8,200 blocks. The next block is not cut before that, so a hub carries at most about 14 MB/s.
+It is offered 7 in calm and 14 at the cut-off. Each block then holds what came during the one before, and they grow until calls are refused:
+
+| `hub-7` at the cut-off, block | 248 | 249 | 250 | 251 | 252 | 253 | 254 |
+|---|---|---|---|---|---|---|---|
+| MB | 3.3 | 5.1 | 5.7 | 9.4 | 13.4 | 22.3 | 34.6 |
+| Cut to attested, ms | 303 | 466 | 675 | 952 | 1,599 | 2,622 | 4,166 |
+
+About 40 ms of each MB is the copy to the archive, of which 4 are the node's CPU. All seven validators send the whole block to one host, and all take about as long.
+The hubs whose bucket's host had 3 or 4% stolen took 22 to 27 ms a MB beyond a small copy's 60, and those with 27 to 30% took 47 to 59. That host is the bench's, and a provider's bucket would spread the seven over many machines.
+
+| The last | Why |
+|---|---|
+| At the cut-off, with 80% of all late calls and 97% of the missed ones | More work, for the hubs, as above. A fault's share in the table is chance: 38 relays hung for 20 of its 30 s. |
+| With a silent host | A fault, and then slower machines. `hub-10` had a node there, and another that was behind on a host with half stolen. So it waited for all of the other five, of which one had 39% stolen and took four times as long to execute. Its blocks took 1.5 to 2.3 s for 11 s. |
+| With a lost host | A slower machine, and not the fault. `node53` had 67% stolen, and had the first node and gateway of `member-2` and the bucket of `small-43`. `member-2`'s calls then waited 2.7 s on average after their last block. |
+| In calm | Slower machines. Nearly every slow call met a host that had a quarter or more stolen. |
+| A restarted node | A slower machine. Half voted within 2.8 s. The last took 29 s, on a host with about half stolen, where it fell behind again after each time that it had copied its siblings' blocks. |
+
+**The stolen time cannot be separated out.** A call rests on about 13 hosts, and for 79% of calls one of them had over 40% stolen. The 0.4% of calls whose hosts all had under 20% took 797 ms at the median and 1,731 at p99.9.
+Hardly any of those were sent at the cut-off, so they do not show what a full hub would do on sound hosts.
