@@ -35,11 +35,11 @@ def joined(figures: Section, keys: str, decimals: int = 0) -> str:
     return ", ".join("never" if figures[key] is None else f"{figures[key]:,.{decimals}f}" for key in keys.split())
 
 
-def row(name: str, cell: Callable[[Section], str]) -> None:
+def row(name: str, cell: Callable[[Section], Any]) -> None:
     print("|", " | ".join([name] + [cell(section) for section in report["windows"]]), "|")
 
 
-def spreads(heading: str, of: Callable[[Section], list[Section]], decimals: int) -> None:
+def spreads(heading: str, of: Callable[[Section], Any], decimals: int) -> None:
     row(f"**{heading}**", lambda _: "")
     for i, spread in enumerate(of(report)):
         row(spread["name"], lambda s: joined(of(s)[i], "p50 p90 max", decimals))
