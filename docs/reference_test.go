@@ -142,6 +142,12 @@ func TestPagesAndUnitsMatchTheCommandLine(t *testing.T) {
 	}
 }
 
+func TestTheChangelogBeginsWithTheProgramsRelease(t *testing.T) {
+	t.Parallel()
+	newest := regexp.MustCompile(`(?m)^## (.+)$`).FindStringSubmatch(read(t, "../CHANGELOG.md"))[1]
+	testnet.New(t).Expect("version", 0, "ferry "+newest+" ")
+}
+
 func TestNetworkFilePageMatchesTheFile(t *testing.T) {
 	t.Parallel()
 	page := read(t, "operate/network-file.md")

@@ -224,6 +224,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
 - [firewalls](firewalls.md): proxies, inner addresses, and a front for nodes that take no connections.
 - [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.
+- [fixes-of-0.6.0](fixes-of-0.6.0.md): each fix of that release.
 - [kit](kit.md): one command for the files that an operator must keep.
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
 - [instant](instant.md): the target's 300 members on separate hosts.

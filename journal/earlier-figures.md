@@ -188,3 +188,43 @@ These are of the third release, with all processes on one machine of 32 cores. A
 | `relay-loss` | p99 excess in the worst window was 14, 29 and **1,011 ms**. |
 
 Distance costs blocks. At three sites 80 to 200 ms apart, 5 to 10% of calls were a block or more late on the [first release](first-release-figures.md).
+
+## Connectors and adapters
+
+### PostgreSQL
+
+Two of the example's banks pay each other on 8 lanes, each through one connector, with a few accounts far busier than the rest. Both databases, the ledgers and the apps share one machine with 32 cores. Blocks take 40 ms.
+These figures are 0.5.0's. On 8 busy cores, 0.6.0 gave 2,000 payments a second where that one gave 3,100 to 3,400, and the same wait for a lone call.
+
+| Benchmark | Measures | Three runs |
+|---|---|---|
+| `BothWays` | Payments a second each way, from 32 writers at each bank | 4,900 to 6,000 |
+| `DatabaseAlone` | The same with only the app's own statements, and no connector or ledger | 5,100 to 6,600 |
+| `LoneCall` | The mean wait from an insert to its notice, beyond that of the Go client and a Go worker | 6 to 9 ms |
+
+One pair's calls take turns, and gave 4,300 a second in one run. For more, spread them over lanes.
+
+```sh
+go test ./internal/connect/postgres -run '^$' -bench BothWays -benchtime 120000x
+```
+
+### Webhooks
+
+On one machine with 32 cores, a service that answers at once got 5,100 calls and as many outcomes a second on 8 lanes, and 9,700 on 64. Each figure is from one run.
+
+```sh
+go test ./internal/connect/webhook -run '^$' -bench BothWays -benchtime 30000x -lanes 64
+```
+
+### A Cosmos adapter
+
+An adapter proves all that it reads. These are three trials each on 32 idle cores of an AMD EPYC, with the node on the same machine and a small store:
+
+| Work | Time | Command |
+|---|---|---|
+| A header of 4, 100 or 400 equal validators | 0.14 to 0.22 ms, 1.9 to 2.5 ms, 6.4 to 8.4 ms | `go test ./chain/cosmos -run - -bench Header` |
+| An empty block of one validator, with the requests for its proofs | 5.3 to 6.4 ms | `go -C cosmos test ./adapter -run - -bench Following -benchtime 30x` |
+| One key | 0.24 to 0.46 ms | the same, with `-bench Reads` |
+| 4,096 keys on as many pages, as for a worker's backlog on that many pairs | 200 to 245 ms | the same |
+
+One proof covers a block's record, so calls that contracts serve cost no more for it. A call that a worker serves cost about 1 ms more of CPU, on 10,000 pairs.

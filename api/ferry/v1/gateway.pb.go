@@ -3518,7 +3518,7 @@ type InfoResponse struct {
 	StrictAfter bool `protobuf:"varint,5,opt,name=strict_after,json=strictAfter,proto3" json:"strict_after,omitempty"`
 	// The gateway and the ledger's rules know a call's `series`.
 	Series bool `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
-	// The version of the ledger's rules. A gateway of the fifth release gives zero, whatever they are.
+	// The version of the ledger's rules. A gateway of 0.5.0 gives zero, whatever they are.
 	Rules         uint32 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,7 +38,7 @@ type spooled struct {
 	ID   string          `json:"id"`
 	Made time.Time       `json:"made"`
 	Body json.RawMessage `json:"body"`
-	// Height is 0 in files of the fifth release.
+	// Height is 0 in files of 0.5.0.
 	Height uint64 `json:"height"`
 }
 

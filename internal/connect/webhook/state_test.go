@@ -73,7 +73,7 @@ func TestAFileThatIsCutOrLostHidesNoRollback(t *testing.T) {
 	d.hears(0, "verdict 1 rolled_back refused banned")
 }
 
-// releasedFile writes a file of the fifth release. Its cursors are at a block, and it has one request undelivered.
+// releasedFile writes a file of 0.5.0. Its cursors are at a block, and it has one request undelivered.
 func (d *desk) releasedFile(block byte, pair, request string) (path string) {
 	path = filepath.Join(d.TempDir(), "state")
 	db, err := bbolt.Open(path, 0o600, nil)

@@ -128,7 +128,7 @@ func (p *Proof) isOf(block *ledgerv1.Block) bool {
 }
 
 // precedes reports whether another block had a block's height first, so that this one is of the second history. A time
-// alone shows that only of a block with no statement, since the first release attested another time than its blocks'.
+// alone shows that only of a block with no statement, since 0.1.0 attested another time than its blocks'.
 func (p *Proof) precedes(block *ledgerv1.Block) bool {
 	isSame := event.CommitmentOf(block) == p.commitment && len(block.GetStatements()) > 0
 	return !isSame && p.timeMs < block.GetTimeUnixMs()

@@ -82,7 +82,7 @@ func learnsTheArchive(t *testing.T, source string) {
 	}
 }
 
-// The fourth release put the archive into a member's record, and only that member can sign another.
+// Release 0.4.0 put the archive into a member's record, and only that member can sign another.
 func withArchiveInRecord(t *testing.T) (o *testnet.Operator, place string) {
 	o, place = soleMember(t), t.TempDir()
 	part := o.Network().Part("port")

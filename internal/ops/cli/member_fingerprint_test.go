@@ -113,7 +113,7 @@ func TestPublishingEndsADifferenceInFirstRecords(t *testing.T) {
 	if !agree() {
 		wrong = errors.New("members that know the same members show two fingerprints")
 	}
-	openbug.Shows(t, "A member that joined before the fourth release may show other fingerprints", wrong)
+	openbug.Shows(t, "A member that joined before 0.4.0 may show other fingerprints", wrong)
 	port.Expect("member publish port", 0)
 	waitUntil(port, "the fingerprints agree", agree)
 	var listed [2]struct {

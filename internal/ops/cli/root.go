@@ -82,7 +82,7 @@ func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ferry",
 		Short:         "Ordered, exactly-once calls between services on different ledgers",
-		Version:       version(),
+		Version:       release + " " + version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 

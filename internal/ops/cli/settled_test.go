@@ -23,7 +23,7 @@ func drafted(t *testing.T) (port, bank *testnet.Operator, file string) {
 	return port, bank, file
 }
 
-// draftUndated writes a draft as release 56d5d291 does, so that its signer need not wait for the calls' deadlines.
+// draftUndated writes a draft as release 0.6.0 does, so that its signer need not wait for the calls' deadlines.
 func draftUndated(o *testnet.Operator, survivor, gone, file string) {
 	o.Helper()
 	o.OK("admin", "settlement", "draft", survivor, gone, file)

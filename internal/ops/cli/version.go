@@ -12,6 +12,9 @@ import (
 	"tidewater.example/ferry/broker"
 )
 
+// release heads the changelog. deploy/package reads this line.
+const release = "0.7.0"
+
 func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
@@ -21,15 +24,16 @@ func (a *app) versionCommand() *cobra.Command {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			build := broker.BuildWith(a.Contracts)
 			return Print(cmd, map[string]any{
-				"version": version(), "go": runtime.Version(), "platform": platform, "build": build,
+				"release": release, "version": version(), "go": runtime.Version(), "platform": platform, "build": build,
 			}, func(w io.Writer) {
-				fmt.Fprintln(w, "ferry", version(), runtime.Version(), platform)
+				fmt.Fprintln(w, "ferry", release, version(), runtime.Version(), platform)
 				fmt.Fprintln(w, build)
 			})
 		},
 	}
 }
 
+// version is what Go has stamped into the binary, which names the commit.
 func version() string {
 	info, ok := debug.ReadBuildInfo()
 	if !ok {

@@ -60,7 +60,7 @@ func journalName(number uint64) string { return numberedName(journalPrefix, numb
 func (j *journal) saltOf(file uint64) salt { return j.salt + salt(file) }
 
 // Journal adds an entry for a block, which is the parts joined, and has synced it when it returns. The parts must never
-// change. The directory then has a format that the fourth release cannot open.
+// change. The directory then has a format that 0.4.0 cannot open.
 func (s *Store) Journal(height uint64, parts [][]byte) error {
 	s.journal.writing.Lock()
 	defer s.journal.writing.Unlock()

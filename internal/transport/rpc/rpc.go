@@ -16,7 +16,7 @@ import (
 const DefaultMaxMessageBytes = 32 << 20
 
 // RulesHeader is on a gateway's health check from rules 5 on, and has the newest rules that the gateway knows.
-// The fifth release's doctor takes a gateway without it for an outdated one.
+// Release 0.5.0's doctor takes a gateway without it for an outdated one.
 const RulesHeader = "Ferry-Rules"
 
 // ExpiryHeader is on a gateway's health check while its ordinary certificate is near or past its end, and says when.

@@ -10,7 +10,7 @@ import (
 
 // A block's outcomes have their tokens' names in one notice, and so in no proof (G2). It lists each position at which
 // the name changes, and the name from there on. That list stands in the place of the notice's peer, which is all that
-// a gateway of the fourth release puts in its digest. See journal/approvals.md.
+// a gateway of 0.4.0 puts in its digest. See journal/approvals.md.
 
 // TokenList is that list in the making.
 type TokenList struct {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// appendixMark begins the last line of a description. That is a comment to a program of the fourth release,
+	// appendixMark begins the last line of a description. That is a comment to a program of 0.4.0,
 	// which must go on taking the member's records.
 	appendixMark = "\n#appendix "
 

@@ -146,7 +146,7 @@ func (op *Op) withAttachments(content []byte) []byte {
 	return append(out, content...)
 }
 
-// attachingMark starts the ID of a session whose signer knows of attachments. A gateway of the sixth release drops
+// attachingMark starts the ID of a session whose signer knows of attachments. A gateway of 0.6.0 drops
 // them from a request without a word, so a ledger must tell its batches from others. Its IDs begin at random.
 const attachingMark = "\xd0\xc5\x07\xa7"
 

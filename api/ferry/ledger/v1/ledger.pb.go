@@ -376,7 +376,7 @@ type CarryRequest struct {
 	Tacit bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
 	// The relay's name, in its first request. It counts only if the ledger lists it with the caller's key.
 	Relay string `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
-	// In a relay's first request. Without it, a node of the fifth release sends prompts that no relay reads.
+	// In a relay's first request. Without it, a node of 0.5.0 sends prompts that no relay reads.
 	Attends       bool `protobuf:"varint,15,opt,name=attends,proto3" json:"attends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
