@@ -64,8 +64,11 @@ func (h *Host) MaySign(txs [][]byte) bool {
 			}
 		}
 	})
-	return !h.sightings.MayBeDismissed() && !asked
+	return h.MayFollow() && !asked
 }
+
+// MayFollow is MaySign for a block that is attested already. Only a dismissal holds that up.
+func (h *Host) MayFollow() bool { return !h.sightings.MayBeDismissed() }
 
 func (c *callers) in(view *broker.View) []string {
 	c.mu.Lock()

@@ -192,6 +192,9 @@ func (n *node) receive(m message) error {
 // take acts on a message about a block, or holds it until this node has reached that block.
 func (n *node) take(m message) error {
 	b, executed := n.ballot, m.kind == signatureMessage || m.kind == attestationMessage
+	if b != nil && m.height == b.height && m.kind == attestationMessage {
+		b.noteAttestation(m.body)
+	}
 	if b == nil || m.height > b.height || m.height == b.height && executed {
 		n.peers[m.peer].hold(m)
 		return nil

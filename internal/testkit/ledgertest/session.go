@@ -236,6 +236,15 @@ func (c *carrier) envelope(delivery []byte) []byte {
 	return Envelope(c.T, c.announcement, delivery)
 }
 
+// CallWorker has a peer make its first call to the ledger's worker, and returns once a block has it in the inbox.
+func (w *World) CallWorker(t *testing.T, running Ledger, peer string) {
+	t.Helper()
+	s := newSession(t, w, running, peer)
+	c := s.carry(s.relay, ledgerv1.Interest_INTEREST_PROGRESS)
+	c.deliver(s.peer.Call(workerService, "waits"), accepted)
+	s.await("the call to arrive", func() bool { return s.routes().GetUndecided() > 0 })
+}
+
 func (c *carrier) deliver(delivery []byte, want ledgerv1.Admission) *ledgerv1.Cursor {
 	c.Helper()
 	return c.insist(func() []byte { return c.envelope(delivery) }, want)
