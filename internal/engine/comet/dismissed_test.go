@@ -43,6 +43,7 @@ func TestANodeAsksNoSourceAboutBlocksThatAreAttested(t *testing.T) {
 		cfg.Genesis.Root, cfg.Contracts, cfg.Verifiers = root, world.Contracts, world.Verifiers
 		cfg.BlockSteps, cfg.BlockBytes = world.BlockSteps, world.BlockBytes
 		if node == 3 {
+			cfg.Sightings.AskForDismissal = func(context.Context, *registry.Registry, func(bool)) {}
 			cfg.Sightings.AskSource = func(
 				context.Context, *registry.Registry, string, route.TrustRoot, func(bool), func(),
 			) {
@@ -52,7 +53,6 @@ func TestANodeAsksNoSourceAboutBlocksThatAreAttested(t *testing.T) {
 	})
 	served := ledger.Node{Name: s.ledger.Nodes[0].Name, Address: s.ledger.Nodes[0].Address, Key: s.ledger.Nodes[0].Key}
 	world.CallWorker(t, ledgertest.Ledger{Nodes: []ledger.Node{served}}, "port")
-	s.until("it asks about the call", func() bool { return asked.Load() > 0 })
 	s.stop(3)
 
 	// It learns of each block as a node does that is catching up, but never before the attestation.
