@@ -47,6 +47,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [early-verdicts](early-verdicts.md): telling an app the verdict after two blocks.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
+- [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
@@ -224,7 +225,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
 - [firewalls](firewalls.md): proxies, inner addresses, and a front for nodes that take no connections.
 - [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.
+- [kit](kit.md): one command for the files that an operator must keep.
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
 - [instant](instant.md): the target's 300 members on separate hosts.
 - [where-the-time-goes](where-the-time-goes.md): each phase of a call at full size, beside its limit, and what the machines did meanwhile.
+- [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
