@@ -121,12 +121,12 @@ func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
 	for range 20 { // A node that is only a few blocks behind would run them.
 		o.Expect("call customs/echo port/echo x", 0, "executed")
 	}
-	if strings.Contains(logOf(o, o.Group.Process(absent)), "no longer rests") {
+	if strings.Contains(logOf(o, o.Group.Process(absent)), "no longer quarantines") {
 		t.Fatalf("%s had ended its rest before it went down", absent)
 	}
 	o.Must(os.RemoveAll(o.Layout.NodeData(absent)))
 	o.Start(absent)
-	until(o, "its log", func() string { return logOf(o, o.Group.Process(absent)) }, "no longer rests")
+	until(o, "its log", func() string { return logOf(o, o.Group.Process(absent)) }, "no longer quarantines")
 }
 
 // R23. The app has given up, so no block skips the call.
@@ -137,7 +137,7 @@ func TestARestEndsOnANodeThatMissedTheOrder(t *testing.T) {
 	until(o, "its log", func() string {
 		o.Try("call", "port/echo", "customs/echo", "x")
 		return logOf(o, o.Group.Process(absent))
-	}, "no longer rests")
+	}, "no longer quarantines")
 }
 
 func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {
