@@ -144,6 +144,8 @@ type site struct {
 	*testnet.Operator
 	name, inner, outer string
 	proxy              string
+	// shell runs a script inside.
+	shell func(script string)
 }
 
 // newSite refuses inbound connections, but to the given ports.
@@ -154,6 +156,7 @@ func (w *world) newSite(name string, open ...int) *site {
 	router := fmt.Sprintf("198.18.%d.1", n)
 	s.outer, s.proxy = fmt.Sprintf("198.18.%d.2", n), fmt.Sprintf("%s:%d", router, w.proxyPort)
 	pid := strconv.Itoa(w.background(syscall.CLONE_NEWNET, "sleep", "infinity").Process.Pid)
+	s.shell = func(script string) { w.shell("nsenter -n -t " + pid + " sh " + w.file("script", script)) }
 	var opened string
 	for _, port := range open {
 		opened += fmt.Sprintf("tcp dport %d accept; ", port)

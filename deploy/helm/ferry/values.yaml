@@ -12,6 +12,18 @@ service:
   type: LoadBalancer
   annotations: {}
 
+# If your nodes have inner addresses, this is for their hosts, and for those of your gateways and consensus addresses.
+innerService:
+  type: ClusterIP
+  annotations: {}
+
+# Every pod dials out through this proxy. One with a password goes in a Secret instead, under the key `url`.
+proxy:
+  url: ""
+  secretName: ""
+  # What else is dialled directly, such as a bucket in the cluster. The pods' own hosts need not be listed.
+  except: []
+
 # No two nodes are put in one domain of this kind, if the cluster has enough. They never share a machine.
 spreadOver: topology.kubernetes.io/zone
 

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/tomlfile"
 )
 
-// Load reads and validates a network file, and lays over it the members' records that are kept beside it.
+// Load reads and validates a network file, and lays over it the members' records and inner addresses beside it.
 // An error gives the line and field of each mistake.
 func Load(path string) (*Network, error) {
 	text, err := os.ReadFile(path)
@@ -28,7 +29,7 @@ func Load(path string) (*Network, error) {
 
 func (n *Network) withKept(path string) (*Network, error) {
 	records, err := readRecords(path)
-	if err != nil {
+	if err = cmp.Or(err, n.LoadInner(path)); err != nil {
 		return nil, err
 	}
 	return n.With(records...), nil

@@ -53,6 +53,8 @@ type LedgerPlan struct {
 	AppServices []string
 	// Chain is the first content of each node's table of that name.
 	Chain map[string]string
+	// Outer, if set, has the address to publish for each node. That on its host is then its inner one.
+	Outer []string
 	// Attach, if set, completes an attached ledger that has its nodes. newAddress gives one on a node's host.
 	Attach func(network string, l *Ledger, newAddress func(node int) string) error
 }
@@ -85,6 +87,9 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 		if err == nil && ledgerPlan.Attach != nil {
 			newAddress := func(node int) string { return hosts.address(hostOf(ledger.Nodes[node].Address)) }
 			err = cmp.Or(ledgerPlan.Attach(plan.Name, &ledger, newAddress), hosts.err)
+		}
+		if err == nil && ledgerPlan.Outer != nil {
+			err = ledger.publishAt(ledgerPlan.Outer)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s: %w", ledgerPlan.Name, err)

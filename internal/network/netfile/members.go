@@ -76,7 +76,7 @@ func (n *Network) Part(name string) *Network {
 		l.Rotations, l.FormerGateways, l.Services, l.Tokens, l.ArchiveVersioned = nil, nil, nil, nil, false
 		l.Nodes, l.Gateways = slices.Clone(l.Nodes), nil
 		for i := range l.Nodes {
-			l.Nodes[i].Chain = nil
+			l.Nodes[i].Chain, l.Nodes[i].Inner = nil, Inner{}
 		}
 		l.Archive, l.OffSite, l.Sites = "", false, nil
 		for _, gateway := range found.Gateways {
@@ -163,6 +163,7 @@ func (n *Network) lay(record *member.Record) {
 	n.Relays = append(slices.DeleteFunc(n.Relays, func(r Relay) bool { return member.Owns(record.Name, r.Name) }),
 		part.Relays...)
 	for _, published := range part.Ledgers {
+		n.placeInside(published.Nodes)
 		if n.Ledger(record.Name) == nil {
 			published.Claimed, published.Validators, published.TrustRoot = published.Validators, nil, nil
 			n.Ledgers = append(n.Ledgers, published)
@@ -186,7 +187,7 @@ func (n *Network) lay(record *member.Record) {
 // Same reports whether two entries give a node the same name, addresses and key.
 func (n Node) Same(other Node) bool {
 	return n.Name == other.Name && n.Address == other.Address && n.ConsensusAddress == other.ConsensusAddress &&
-		n.Key == other.Key
+		n.Key == other.Key && n.Inner == other.Inner
 }
 
 func (c *checker) members(n *Network) {

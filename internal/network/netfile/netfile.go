@@ -27,6 +27,8 @@ type Network struct {
 	// written and records are set once records have been laid over the file.
 	written *Network
 	records map[string]*member.Record
+	// inner is the content of the file of inner addresses.
+	inner []Inner
 }
 
 // Ledger is one member's ledger, with the processes that serve it.
@@ -99,6 +101,8 @@ type Node struct {
 	Key              identity.PublicKey `toml:"key"`
 	// Chain tells an attached ledger's engine how to reach the chain's own node.
 	Chain map[string]string `toml:"chain,inline,omitempty"`
+	// Inner is zero unless this machine is on the node's own network.
+	Inner Inner `toml:"-"`
 }
 
 // Gateway is a ledger's front door for apps.
@@ -217,7 +221,12 @@ type Process struct {
 	Ledger  *Ledger
 	Index   int
 	Address string
+	// Inner is a node's, and then gives Host.
+	Inner Inner
 }
+
+// Reach is the address at which this machine dials the process.
+func (p Process) Reach() string { return Node{Address: p.Address, Inner: p.Inner}.Reach() }
 
 // Processes lists every node, then every gateway, then every relay.
 func (n *Network) Processes() []Process {
@@ -225,11 +234,12 @@ func (n *Network) Processes() []Process {
 	for i := range n.Ledgers {
 		l := &n.Ledgers[i]
 		for j, node := range l.Nodes {
-			nodes = append(nodes, Process{RoleLedger, node.Name, node.Key, hostOf(node.Address), l, j, node.Address})
+			nodes = append(nodes,
+				Process{RoleLedger, node.Name, node.Key, hostOf(node.Reach()), l, j, node.Address, node.Inner})
 		}
 		for j, gateway := range l.Gateways {
 			gateways = append(gateways,
-				Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address})
+				Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address, Inner{}})
 		}
 	}
 	for _, relay := range n.Relays {

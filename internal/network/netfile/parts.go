@@ -45,6 +45,7 @@ func (n *Network) overlay() *Network {
 	next := &Network{
 		Name: n.Name, Members: slices.Clone(n.Members), Relays: slices.Clone(n.Relays), FormerRelays: n.FormerRelays,
 		Ledgers: slices.Clone(n.Ledgers), written: n.Written(), records: map[string]*member.Record{},
+		inner: n.inner,
 	}
 	maps.Copy(next.records, n.records)
 	return next

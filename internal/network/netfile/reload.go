@@ -26,13 +26,13 @@ func stampOf(file string) fileStamp {
 
 // Stamps differ whenever what Load would return may differ.
 type Stamps struct {
-	file    fileStamp
-	records map[string]fileStamp
+	file, inner fileStamp
+	records     map[string]fileStamp
 }
 
 // Stamp looks at a network file, and at each record beside it.
 func Stamp(path string) Stamps {
-	stamps := Stamps{stampOf(path), map[string]fileStamp{}}
+	stamps := Stamps{stampOf(path), stampOf(InnerFile(path)), map[string]fileStamp{}}
 	entries, _ := os.ReadDir(recordsDir(path)) // Load reports what is wrong.
 	for _, entry := range entries {
 		if name, isRecord := strings.CutSuffix(entry.Name(), recordExtension); isRecord {
@@ -44,15 +44,17 @@ func Stamp(path string) Stamps {
 
 // Equal reports whether no file has changed between the two.
 func (s Stamps) Equal(other Stamps) bool {
-	return s.file == other.file && maps.Equal(s.records, other.records)
+	return s.file == other.file && s.inner == other.inner && maps.Equal(s.records, other.records)
 }
 
 // Glance is a stamp that costs the same for any number of records. It misses a record that is edited in place, which
 // Keep never does, and a second change within one tick of the file system's clock.
-type Glance [2]fileStamp
+type Glance [3]fileStamp
 
-// GlanceAt looks at a network file, and at the directory of its records.
-func GlanceAt(path string) Glance { return Glance{stampOf(path), stampOf(recordsDir(path))} }
+// GlanceAt looks at a network file, at its inner addresses, and at the directory of its records.
+func GlanceAt(path string) Glance {
+	return Glance{stampOf(path), stampOf(InnerFile(path)), stampOf(recordsDir(path))}
+}
 
 // Reload is Load for a network that was loaded after one stamp, and now has another. Where only records were added or
 // replaced, it reads just those, and its lists may be in another order than Load's.
@@ -62,7 +64,7 @@ func (n *Network) Reload(path string, was, now Stamps) (*Network, error) {
 			return Load(path)
 		}
 	}
-	if now.file != was.file {
+	if now.file != was.file || now.inner != was.inner {
 		return Load(path)
 	}
 	var names []string

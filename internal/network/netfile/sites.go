@@ -9,7 +9,7 @@ import (
 // SiteOf returns what a node would be lost with: the site of its host, or else that host. It is empty for an unlisted
 // loopback address, where a network is only tried out.
 func (l *Ledger) SiteOf(node Node) string {
-	host := hostOf(node.Address)
+	host := hostOf(node.Reach())
 	if site, listed := l.Sites[host]; listed {
 		return site
 	}

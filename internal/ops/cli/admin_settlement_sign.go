@@ -129,7 +129,7 @@ func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledge
 	var dialing sync.WaitGroup
 	for i, node := range l.Nodes {
 		dialing.Go(func() {
-			if conn, err := new(dial.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
+			if conn, err := new(dial.Dialer).DialContext(ctx, "tcp", node.Reach()); err == nil {
 				listens[i], _ = true, conn.Close()
 			} else if errors.Is(err, dial.ErrProxy) {
 				untried[i] = err
@@ -155,7 +155,7 @@ func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledge
 		}
 		if listens[i] && !slices.Contains(reused, node.Name) {
 			return hint.Next(fmt.Errorf("ledger %s still runs on %s, for all that can be told: %s takes connections",
-				l.Name, node.Name, node.Address),
+				l.Name, node.Name, node.Reach()),
 				"stop it for good, even if it is paused; if that is a proxy or another program, name the node with "+
 					"--without")
 		}

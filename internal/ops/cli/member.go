@@ -77,7 +77,7 @@ func (a *app) memberFile(name string) string {
 
 // initMember makes a member's keys and its public file.
 func (a *app) initMember(flags *memberFlags, name string, ledgers []string) error {
-	if err := netfile.CheckName(name); err != nil {
+	if err := cmp.Or(netfile.CheckName(name), flags.checkOuter()); err != nil {
 		return usageError{err}
 	}
 	plan, err := a.buildPlan(&flags.planFlags, ledgers, nil)
@@ -93,7 +93,7 @@ func (a *app) initMember(flags *memberFlags, name string, ledgers []string) erro
 	layout := a.layout()
 	layout.File = a.memberFile(name)
 	if len(plan.Ledgers) == 0 || plan.Ledgers[0].Archive == "" {
-		_, err = generate(layout, plan)
+		_, err = a.generateMember(layout, plan)
 		return err
 	}
 	// The file is public, so only the nodes' own directories say where the archive is.
@@ -102,12 +102,21 @@ func (a *app) initMember(flags *memberFlags, name string, ledgers []string) erro
 		return usageError{err}
 	}
 	plan.Ledgers[0].Archive, plan.Ledgers[0].OffSite = netfile.WithheldArchive, false
-	network, err := generate(layout, plan)
+	network, err := a.generateMember(layout, plan)
 	if err != nil {
 		return err
 	}
 	private.Nodes = network.Ledgers[0].Nodes
 	return errors.Join(makeArchiveDir(layout, &private), process.TellArchive(layout, &private))
+}
+
+// generateMember writes any inner addresses beside the network file that is to come.
+func (a *app) generateMember(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error) {
+	network, err := generate(layout, plan)
+	if err == nil && len(plan.Ledgers) > 0 && plan.Ledgers[0].Outer != nil {
+		err = netfile.WriteInner(a.layout().File, &network.Ledgers[0])
+	}
+	return network, err
 }
 
 func (a *app) memberAssembleCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,21 @@ func (f *memberFlags) register(cmd *cobra.Command) {
 	f.planFlags.register(cmd, 2)
 	cmd.Flags().BoolVar(&f.noBucket, "no-bucket", false,
 		"make a CometBFT ledger on --hosts with no bucket for its --archive, though a lost site then loses saved calls")
+	cmd.Flags().StringSliceVar(&f.ledger.Outer, "outer", nil,
+		"the `HOST:PORT,...` at which other members reach each node, if not on --hosts")
+}
+
+// checkOuter refuses outer addresses that are not well written, or that have no inner ones to go with.
+func (f *memberFlags) checkOuter() error {
+	if f.ledger.Outer != nil && len(f.plan.Hosts) == 0 {
+		return errors.New("--outer needs --hosts, where your own machines reach the nodes")
+	}
+	for _, address := range f.ledger.Outer {
+		if err := netfile.CheckAddress(address); err != nil {
+			return fmt.Errorf("--outer: %w", err)
+		}
+	}
+	return nil
 }
 
 // checkBucket has a replicated ledger on real hosts name a bucket, or decline one. On loopback it is only a trial.

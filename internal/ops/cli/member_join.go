@@ -210,6 +210,9 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 		}
 		l.Rotations = []netfile.Rotation{{Edition: network.NextEdition(), Validators: keys, Reseated: true}}
 	}
+	if err := network.LoadInner(path); err != nil {
+		return err
+	}
 	archive, err := directory.AskArchive(cmd.Context(), directory.Of(network, l), nil)
 	if err != nil {
 		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same "+

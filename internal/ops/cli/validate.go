@@ -31,17 +31,22 @@ func (a *app) validateCommand() *cobra.Command {
 			if err := a.checkServices(network); err != nil {
 				return hint.Next(err, "correct %s, or run this with the binary that has the contracts", a.layout().File)
 			}
+			if unlisted := network.UnlistedInner(); unlisted != nil {
+				return hint.Next(fmt.Errorf("%s names %s, which the network lacks", netfile.InnerFile(a.layout().File),
+					hint.Some(unlisted)), "correct the name, or take it out, unless you are about to add that node")
+			}
 			type entry struct {
 				Name    string `json:"name"`
 				Role    string `json:"role"`
 				Address string `json:"address,omitempty"`
+				Inner   string `json:"inner_address,omitempty"`
 				Key     string `json:"key"`
 				CurlPin string `json:"curl_pin,omitempty"`
 			}
 			entries := []entry{}
 			for _, p := range network.Processes() {
 				e := entry{Name: p.Name, Role: string(p.Role), Address: p.Address, Key: p.Key.String()}
-				if p.Role == netfile.RoleGateway {
+				if e.Inner = p.Inner.Address; p.Role == netfile.RoleGateway {
 					e.CurlPin = p.Key.CurlPin()
 				}
 				entries = append(entries, e)
@@ -59,6 +64,9 @@ func (a *app) validateCommand() *cobra.Command {
 				}
 				fmt.Fprintln(w, "\nPROCESS\tROLE\tADDRESS\tKEY")
 				for _, e := range entries {
+					if e.Inner != "" {
+						e.Address += " (inside, " + e.Inner + ")"
+					}
 					fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", e.Name, e.Role, e.Address, e.Key)
 				}
 			})

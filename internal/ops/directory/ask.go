@@ -45,7 +45,7 @@ func Dial(node netfile.Node, key ed25519.PrivateKey) (*Link, error) {
 
 func dial(node netfile.Node, key ed25519.PrivateKey, answerBytes int) (*Link, error) {
 	client, err := rpc.NewMuxClient(rpc.ClientConfig{
-		Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key, MaxMessageBytes: answerBytes,
+		Address: node.Reach(), Server: node.Key, AnyServer: node.Key.IsZero(), Key: key, MaxMessageBytes: answerBytes,
 	})
 	if err != nil {
 		return nil, err

@@ -248,7 +248,7 @@ func (f *follower) home(network *netfile.Network) []netfile.Node {
 		}
 		l.Nodes = slices.Clone(l.Nodes)
 		if own := l.Node(f.Name); own != nil && f.Listen != "" {
-			own.Address = f.Listen
+			own.Inner.Address = f.Listen
 		}
 		return l.Nodes
 	}
@@ -362,7 +362,7 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 // hasNews reports whether a node has records that are not among those approved. While the node's digest stays the same,
 // the process need not list them.
 func (f *follower) hasNews(ctx context.Context, node netfile.Node) (bool, error) {
-	to := endpoint{node.Address, node.Key}
+	to := endpoint{node.Reach(), node.Key}
 	if digest := f.digests[to]; len(digest) > 0 {
 		answer, err := f.ask(ctx, node, &memberv1.ExchangeRequest{DigestOnly: true})
 		if err != nil || bytes.Equal(answer.GetDigest(), digest) {
@@ -394,12 +394,12 @@ func (f *follower) fromStores() *memberv1.ExchangeRequest {
 func (f *follower) ask(
 	ctx context.Context, node netfile.Node, request *memberv1.ExchangeRequest,
 ) (_ *memberv1.ExchangeResponse, err error) {
-	link := f.links[endpoint{node.Address, node.Key}]
+	link := f.links[endpoint{node.Reach(), node.Key}]
 	if link == nil {
 		if link, err = Dial(node, f.Key); err != nil {
 			return nil, err
 		}
-		f.links[endpoint{node.Address, node.Key}] = link
+		f.links[endpoint{node.Reach(), node.Key}] = link
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -408,7 +408,7 @@ func (f *follower) ask(
 
 func (f *follower) closeLinks(except []netfile.Node) {
 	for to, link := range f.links {
-		if !slices.ContainsFunc(except, func(n netfile.Node) bool { return to == endpoint{n.Address, n.Key} }) {
+		if !slices.ContainsFunc(except, func(n netfile.Node) bool { return to == endpoint{n.Reach(), n.Key} }) {
 			link.Close()
 			delete(f.links, to)
 			delete(f.digests, to)

@@ -17,7 +17,7 @@ const vigilLife = time.Minute
 // keepVigil leaves a request with a node that has no news, which it answers once it has some. The vigil ends then, or
 // if the node fails or stops serving. A node that cannot hold a request answers at once, and so is polled.
 func (f *follower) keepVigil(ctx context.Context, node netfile.Node) {
-	to := endpoint{node.Address, node.Key}
+	to := endpoint{node.Reach(), node.Key}
 	link, digest := f.links[to], f.digests[to]
 	if f.vigils[to] != nil || len(digest) == 0 {
 		return
@@ -36,7 +36,7 @@ func (f *follower) unwatched(nodes []netfile.Node) []netfile.Node {
 	maps.DeleteFunc(f.vigils, func(_ endpoint, vigil context.Context) bool { return vigil.Err() != nil })
 	isSelf := func(n netfile.Node) bool { return n.Name == f.Name }
 	rest := slices.DeleteFunc(slices.Clone(nodes), func(n netfile.Node) bool {
-		return f.vigils[endpoint{n.Address, n.Key}] != nil
+		return f.vigils[endpoint{n.Reach(), n.Key}] != nil
 	})
 	switch self := slices.IndexFunc(rest, isSelf); {
 	case self < 0 && slices.ContainsFunc(nodes, isSelf), quorum.OverAThird(len(nodes)-len(rest), len(nodes)):

@@ -196,6 +196,9 @@ func (v *visit) ledger(l *Ledger, incoming []*Route) {
 			v.add(processDown(l, down))
 		}
 	}
+	for _, closed := range l.Closed {
+		v.add(closedAddress(l, closed))
+	}
 	for _, name := range l.Retiring {
 		v.add(retiring(l, name))
 	}

@@ -42,6 +42,7 @@ const (
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
 	NotServing        Kind = "not serving"
+	ClosedAddress     Kind = "closed address"
 	LostRedundancy    Kind = "lost redundancy"
 	DoubleSigner      Kind = "double signer"
 	FewEndorsers      Kind = "few endorsers"
@@ -68,7 +69,7 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, SlowLinks, SlowDisk, NotServing,
-	FullDisk, ExpiredRoot, FrozenRoute, WrongRoot, LedgerAhead,
+	ClosedAddress, FullDisk, ExpiredRoot, FrozenRoute, WrongRoot, LedgerAhead,
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // ReadTimeout is how long a ledger has to answer before it counts as unreachable.
@@ -50,10 +51,14 @@ func Open(network *netfile.Network, layout netfile.Layout) (*Inspector, error) {
 		ownGateway := p.Role == netfile.RoleGateway && in.admins[p.Ledger.Name] != nil
 		if p.Role == netfile.RoleLedger || ownGateway {
 			link, err := in.dial(p)
+			var outer *rpc.Client
+			if err == nil && p.Reach() != p.Address {
+				outer, err = rpc.NewClient(rpc.ClientConfig{Address: p.Address, Server: p.Key})
+			}
 			if err != nil {
 				return nil, err
 			}
-			in.probes[p.Ledger.Name] = append(in.probes[p.Ledger.Name], probe{p, link})
+			in.probes[p.Ledger.Name] = append(in.probes[p.Ledger.Name], probe{p, link, outer})
 		}
 	}
 	return in, nil
@@ -69,7 +74,9 @@ func (in *Inspector) Close() {
 	}
 	for _, probes := range in.probes {
 		for _, p := range probes {
-			p.link.Close()
+			if p.link.Close(); p.outer != nil {
+				p.outer.Close()
+			}
 		}
 	}
 }

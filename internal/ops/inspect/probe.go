@@ -21,6 +21,8 @@ import (
 type probe struct {
 	netfile.Process
 	link *rpc.Client
+	// outer is a stranger's link to the published address of a node that has an inner one.
+	outer *rpc.Client
 }
 
 // probed is what one process said of itself.
@@ -36,7 +38,7 @@ type probed struct {
 
 // dial links to an own node as its admin, and to anything else as a stranger.
 func (in *Inspector) dial(p netfile.Process) (*rpc.Client, error) {
-	config := rpc.ClientConfig{Address: p.Address, Server: p.Key}
+	config := rpc.ClientConfig{Address: p.Reach(), Server: p.Key}
 	if p.Role == netfile.RoleGateway {
 		config.Options = []connecthttp.Option{connecthttp.WithGRPC()}
 	} else if own := in.admins[p.Ledger.Name]; own != nil {
@@ -47,7 +49,7 @@ func (in *Inspector) dial(p netfile.Process) (*rpc.Client, error) {
 
 // ask finds out whether the process serves. All that another member's node can show is that it refuses a stranger.
 func (p probe) ask(ctx context.Context) probed {
-	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Address}}
+	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Reach()}}
 	var err error
 	node := ledgerv1connect.NewLedgerServiceClient(p.link.Client)
 	if p.Role == netfile.RoleGateway {

@@ -53,7 +53,9 @@ type Ledger struct {
 	// Refused says that it is unreachable because it does not know the admin key.
 	Refused bool `json:"refused,omitempty"`
 	// Down lists the nodes and gateways that do not serve, the silent first.
-	Down   []Down    `json:"down,omitempty"`
+	Down []Down `json:"down,omitempty"`
+	// Closed lists the nodes that serve at their inner address, and not at the published one.
+	Closed []Down    `json:"closed,omitempty"`
 	Height uint64    `json:"height,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
 	// Totals over its routes: calls saved, those not yet settled, and peers' calls not yet decided.
@@ -347,8 +349,12 @@ func (s *Snapshot) dropRetired() {
 // read tells dealsWith of each peer that has had a call to or from the ledger, as soon as it knows.
 func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer string)) {
 	answers := make([]probed, len(in.probes[r.Name]))
+	outside := make([]Down, len(answers))
 	var requests errgroup.Group
 	for i, p := range in.probes[r.Name] {
+		if p.outer != nil {
+			requests.Go(func() error { outside[i] = p.askOutside(ctx); return nil })
+		}
 		requests.Go(func() error {
 			// Its seat is proved at once, since a node that hangs leaves no time for that afterwards.
 			if answers[i] = p.ask(ctx); answers[i].said != nil && r.Own {
@@ -386,7 +392,10 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	r.noteReports()
 	r.noteEndorsers()
 	var silent, refusing []Down
-	for _, answer := range answers {
+	for i, answer := range answers {
+		if answer.Cause == "" && outside[i].Cause != "" {
+			r.Closed = append(r.Closed, outside[i])
+		}
 		r.relays = append(r.relays, answer.said.GetRelays()...)
 		r.noteTroubles(answer)
 		if answer.Silent {

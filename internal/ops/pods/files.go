@@ -19,9 +19,10 @@ import (
 // mostPackedBytes fits a ConfigMap, and twice over the Secret in which Helm keeps a release.
 const mostPackedBytes = 450 << 10
 
-// public is a network file with the members' records and the anchors that lie beside it.
+// public is a network file with the members' records, the anchors and the inner addresses that lie beside it.
 type public struct {
 	Network []byte            `json:"network"`
+	Inner   []byte            `json:"inner,omitempty"`
 	Records map[string][]byte `json:"records"`
 }
 
@@ -43,6 +44,9 @@ func readFiles(dir string) (map[string][]byte, error) {
 }
 
 func readPublic(layout netfile.Layout) (p public, err error) {
+	if p.Inner, err = os.ReadFile(netfile.InnerFile(layout.File)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return p, err
+	}
 	if p.Network, err = os.ReadFile(layout.File); err == nil {
 		p.Records, err = readFiles(recordsOf(layout))
 	}
@@ -82,6 +86,9 @@ func Unpack(layout netfile.Layout, packed []byte) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := files.Replace(vfs.Default, netfile.InnerFile(layout.File), p.Inner); err != nil {
+		return err
 	}
 	return files.Replace(vfs.Default, layout.File, p.Network)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,12 +31,20 @@ type Process struct {
 	Listens []Port `json:"listens"`
 }
 
-// Port is one of a process's published addresses. A Service stands for each Host.
+// Port is one on which a process listens. No other process has its Name.
 type Port struct {
-	Flag    string `json:"flag"`
+	Flag      string    `json:"flag"`
+	Name      string    `json:"name"`
+	Port      int       `json:"port"`
+	Addresses []Address `json:"addresses"`
+}
+
+// Address leads to a Port. A Service stands for each Host. That of an Inner one is for the member's own machines.
+type Address struct {
 	Host    string `json:"host"`
 	Service string `json:"service"`
 	Port    int    `json:"port"`
+	Inner   bool   `json:"inner"`
 }
 
 var notInALabel = regexp.MustCompile(`[^a-z0-9]+`)
@@ -51,23 +60,47 @@ func serviceOf(host string) string {
 	return label("at-" + host)
 }
 
+func addressOf(address string, inner bool) Address {
+	host, text, _ := net.SplitHostPort(address) // The network file is valid.
+	port, _ := strconv.Atoi(text)
+	return Address{host, serviceOf(host), port, inner}
+}
+
+// portsOf counts all other addresses of a ledger as inner ones, once any of its nodes has two.
+func portsOf(p netfile.Process) []Port {
+	if p.Role == netfile.RoleRelay {
+		return []Port{}
+	}
+	walled := slices.ContainsFunc(p.Ledger.Nodes, func(n netfile.Node) bool { return n.Inner.Address != "" })
+	port := func(flag string, first Address) Port {
+		return Port{flag, fmt.Sprintf("p%.6x", sha256.Sum256([]byte(p.Name+" "+flag))), first.Port, []Address{first}}
+	}
+	if p.Role == netfile.RoleGateway {
+		return []Port{port("listen", addressOf(p.Address, walled))}
+	}
+	main := port("listen", addressOf(p.Reach(), p.Reach() != p.Address))
+	if p.Reach() != p.Address {
+		main.Addresses = append(main.Addresses, addressOf(p.Address, false))
+	}
+	return []Port{main, port("consensus-listen", addressOf(p.Ledger.Nodes[p.Index].ConsensusAddress, walled))}
+}
+
 // Describe returns the values for some of a network's processes.
 func Describe(layout netfile.Layout, processes []netfile.Process) (values Values, err error) {
+	isInner := map[string]bool{}
 	for _, p := range processes {
-		addresses := [][2]string{{"listen", p.Address}}
-		switch {
-		case p.Role == netfile.RoleRelay:
-			addresses = nil
-		case p.Role == netfile.RoleLedger && p.Ledger.Engine != netfile.Comet:
+		if p.Role == netfile.RoleLedger && p.Ledger.Engine != netfile.Comet {
 			return values, fmt.Errorf("the chart runs only CometBFT's nodes, and %s is none", p.Name)
-		case p.Role == netfile.RoleLedger:
-			addresses = append(addresses, [2]string{"consensus-listen", p.Ledger.Nodes[p.Index].ConsensusAddress})
 		}
-		described := Process{Name: p.Name, Role: p.Role, Object: label(p.Name), Listens: []Port{}}
-		for _, address := range addresses {
-			host, text, _ := net.SplitHostPort(address[1]) // The network file is valid.
-			port, _ := strconv.Atoi(text)
-			described.Listens = append(described.Listens, Port{address[0], host, serviceOf(host), port})
+		described := Process{Name: p.Name, Role: p.Role, Object: label(p.Name), Listens: portsOf(p)}
+		for _, port := range described.Listens {
+			for _, address := range port.Addresses {
+				if inner, seen := isInner[address.Service]; seen && inner != address.Inner {
+					return values, fmt.Errorf("%s has both inner and outer addresses, and the chart makes one Service "+
+						"for a host: give each kind hosts of its own", address.Host)
+				}
+				isInner[address.Service] = address.Inner
+			}
 		}
 		values.Processes = append(values.Processes, described)
 	}
@@ -75,7 +108,7 @@ func Describe(layout netfile.Layout, processes []netfile.Process) (values Values
 	if err != nil {
 		return values, err
 	}
-	values.Digest = fmt.Sprintf("%x", sha256.Sum256(public.Network))
+	values.Digest = fmt.Sprintf("%x", sha256.Sum256(slices.Concat(public.Network, public.Inner)))
 	values.Files, err = public.pack()
 	return values, err
 }

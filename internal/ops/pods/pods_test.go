@@ -75,3 +75,22 @@ func TestAServiceKeepsOnlyAClustersOwnName(t *testing.T) {
 		}
 	}
 }
+
+func TestAPodHasInnerAddressesOnlyWhileTheAdminHas(t *testing.T) {
+	admin, pod := netfile.In(t.TempDir()), netfile.In(t.TempDir())
+	write(t, admin.File, "")
+	digests := map[string]bool{}
+	for _, want := range []string{"inner", ""} {
+		if write(t, netfile.InnerFile(admin.File), want); want == "" {
+			_ = os.Remove(netfile.InnerFile(admin.File))
+		}
+		values, err := Describe(admin, nil)
+		if err == nil {
+			err = Unpack(pod, values.Files)
+		}
+		if got, _ := os.ReadFile(netfile.InnerFile(pod.File)); err != nil || string(got) != want || digests[values.Digest] {
+			t.Errorf("got %q and %v, want %q under a new digest", got, err, want)
+		}
+		digests[values.Digest] = true
+	}
+}

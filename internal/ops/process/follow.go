@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,9 +15,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/live"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -92,7 +89,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 	metrics := new(runMetrics)
 	p.Metrics.MustRegister(metrics)
 	var seen *netfile.Network
-	for bound, waiting := "", false; ; {
+	var bound netfile.Process
+	for waiting := false; ; {
 		seen = p.Latest.after(ctx, seen)
 		if seen == nil {
 			return nil
@@ -110,21 +108,16 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		next.Process, next.Network, waiting = place, seen, false
 		if p.Role != netfile.RoleRelay {
 			var err error
-			address := cmp.Or(p.Listen, place.Address)
-			next.Listener, err = rpcserver.Listen(ctx, address)
-			if err != nil && bound != "" {
+			if next.Listener, err = p.listenAt(ctx, place); err == nil {
+				bound = place
+			} else if bound.Address != "" {
 				p.Logger.Warn("staying on the former address, until this process is moved to its new one", "error", err)
-				address = bound
-				next.Listener, err = rpcserver.Listen(ctx, address)
+				next.Listener, err = p.listenAt(ctx, bound)
 			}
 			if err != nil {
-				return hint.Next(err,
-					"%s may be running already; if not, stop what has that address, change it in %s, or give --listen",
-					p.Name, p.Layout.File)
-			}
-			if bound = address; p.Listen == "" && listen.OnlyLocal(ctx, address) {
-				p.Logger.Warn("no other machine can connect, since this one has its name for a loopback address: "+
-					"mend /etc/hosts, or give --listen", "name", address, "listening", next.Listener.Addr().String())
+				return hint.Next(err, "%s may be running already; if not, stop what has that address, change it in "+
+					"%s, or give --listen; a node's inner address goes in %s",
+					p.Name, p.Layout.File, netfile.InnerFile(p.Layout.File))
 			}
 		}
 		metrics.Store(prometheus.NewRegistry())

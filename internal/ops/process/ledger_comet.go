@@ -54,7 +54,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 func cometNodes(place netfile.Process) (nodes []comet.Node) {
 	for _, node := range place.Ledger.Nodes {
 		nodes = append(nodes,
-			comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
+			comet.Node{Name: node.Name, Address: node.Reach(), ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
 	return nodes
 }

@@ -61,7 +61,7 @@ func NodesOf(l *netfile.Ledger) (nodes []Node) {
 		apart = adapterBlocks * l.Interval()
 	}
 	for _, node := range l.Nodes {
-		nodes = append(nodes, Node{node.Name, node.Address, node.Key, genesis, apart})
+		nodes = append(nodes, Node{node.Name, node.Reach(), node.Key, genesis, apart})
 	}
 	return nodes
 }

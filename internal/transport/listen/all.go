@@ -28,7 +28,7 @@ func All(ctx context.Context, config net.ListenConfig, address string) (net.List
 }
 
 func onAll(ctx context.Context, config net.ListenConfig, ips []netip.Addr, port string) (net.Listener, error) {
-	all := &several{accepted: make(chan accepted), closed: make(chan struct{})}
+	var each []net.Listener
 	var absent error
 	// IPv4 comes first, so that Addr gives what most peers can reach.
 	for _, ip := range slices.Compact(slices.SortedFunc(slices.Values(ips), netip.Addr.Compare)) {
@@ -36,22 +36,28 @@ func onAll(ctx context.Context, config net.ListenConfig, ips []netip.Addr, port 
 		case errors.Is(err, syscall.EADDRNOTAVAIL), errors.Is(err, syscall.EAFNOSUPPORT):
 			absent = cmp.Or(absent, err)
 		case err != nil:
-			return nil, errors.Join(err, all.Close())
+			return nil, errors.Join(err, Join(each...).Close())
 		default:
-			all.each = append(all.each, listener)
+			each = append(each, listener)
 			_, port, _ = net.SplitHostPort(listener.Addr().String()) // It may have been 0.
 		}
 	}
-	switch len(all.each) {
-	case 0:
+	if len(each) == 0 {
 		return nil, absent
-	case 1:
-		return all.each[0], nil
 	}
-	for _, listener := range all.each {
+	return Join(each...), nil
+}
+
+// Join returns a listener that has the connections of several, and the address of the first.
+func Join(each ...net.Listener) net.Listener {
+	if len(each) == 1 {
+		return each[0]
+	}
+	all := &several{each: each, accepted: make(chan accepted), closed: make(chan struct{})}
+	for _, listener := range each {
 		go all.pass(listener)
 	}
-	return all, nil
+	return all
 }
 
 // OnlyLocal reports whether an address has a name that others would dial, and which gives this machine only loopback

@@ -1,4 +1,5 @@
 {{- /* One StatefulSet for all the nodes would mount every node's keys in every pod. */}}
+{{- $proxy := include "ferry.proxy" . | fromYamlArray }}
 {{- range $p := .Values.processes }}
 {{- $settings := get $.Values $p.role }}
 {{- $isNode := eq $p.role "ledger" }}
@@ -25,7 +26,7 @@ spec:
         {{- $role | nindent 8 }}
         ferry/process: {{ $p.object }}
         {{- $services := dict }}
-        {{- range $p.listens }}{{ $_ := set $services .service true }}{{ end }}
+        {{- range $p.listens }}{{ range .addresses }}{{ $_ := set $services .service true }}{{ end }}{{ end }}
         {{- range $service, $_ := $services }}
         ferry.service/{{ $service }}: "true"
         {{- end }}
@@ -86,12 +87,12 @@ spec:
             {{- range $settings.args }}
             - {{ . | quote }}
             {{- end }}
-          env: {{ toJson $settings.env }}
+          env: {{ concat $proxy $settings.env | toJson }}
           envFrom: {{ toJson $settings.envFrom }}
           ports:
             - { name: metrics, containerPort: 9400 }
             {{- range $p.listens }}
-            - { name: p{{ .port }}, containerPort: {{ .port }} }
+            - { name: {{ .name }}, containerPort: {{ .port }} }
             {{- end }}
           livenessProbe: { httpGet: { path: /healthz, port: metrics }, timeoutSeconds: 10, failureThreshold: 6 }
           {{- if ne $p.role "relay" }}
