@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,8 @@ type app struct {
 	Options
 	json  bool
 	paths netfile.Layout
+	// lateAfter is zero unless the command has --late.
+	lateAfter time.Duration
 	// log is standard error, once the command has begun to serve.
 	log *telemetry.Log
 }
@@ -128,6 +131,7 @@ func (a *app) root() *cobra.Command {
 		a.adminCommand(),
 		a.memberCommand(),
 		a.proceedCommand(),
+		a.kitCommand(),
 		a.backupCommand(),
 		a.restoreCommand(),
 		a.vouchCommand(),
