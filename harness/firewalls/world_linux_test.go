@@ -182,13 +182,12 @@ func (w *world) newSite(name string, open ...int) *site {
 	return s
 }
 
-// start starts the member's processes that are not running, or only those named.
-func (s *site) start(only ...string) {
+// start starts the member's processes that are not running.
+func (s *site) start() {
 	s.Helper()
 	specs := launch.Specs(s.Layout, slices.DeleteFunc(s.Network().Processes(), func(p netfile.Process) bool {
 		old := s.Group.Process(p.Name)
-		return !strings.HasPrefix(p.Name, s.name+".") || old != nil && old.State() == nil ||
-			len(only) > 0 && !slices.Contains(only, p.Name)
+		return !strings.HasPrefix(p.Name, s.name+".") || old != nil && old.State() == nil
 	}))
 	for i := range specs {
 		specs[i].Binary = s.Binary

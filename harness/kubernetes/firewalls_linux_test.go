@@ -38,7 +38,8 @@ func TestTheChartSetsAProxyAndKeepsInnerAddressesInside(t *testing.T) {
 
 	expect("services", "{.items[*].metadata.name}/{.items[*].spec.type}",
 		"a at-port-example b/ClusterIP LoadBalancer ClusterIP")
-	name := c.run("kubectl get statefulset port-node1 -o jsonpath=" + container + "ports[?(@.containerPort==7000)].name}")
+	name := c.run("kubectl get statefulset port-node1 -o jsonpath=" + container +
+		"ports[?(@.containerPort==7000)].name}")
 	expect("service at-port-example", "{.spec.ports[?(@.port==444)].targetPort}", name)
 	expect("service b", "{.spec.ports[?(@.port==7000)].targetPort}", name)
 }

@@ -63,7 +63,7 @@ func TestAWrongInnerAddressIsNamed(t *testing.T) {
 	for entries, want := range map[string]string{
 		"{ name = 'port.node0', address = 'a' }":           "nodes[0].address",
 		"{ name = 'port.node0' }":                          "nodes[0].address",
-		"{ name = 'port.node0', adress = 'a:1' }":          "adress",
+		"{ name = 'port.node0', inner = 'a:1' }":           "nodes[0].inner",
 		"{ name = 'bank.node0', address = 'a:1' }":         "is no node",
 		"{ name = 'port.gateway0', address = 'a:1' }":      "is no node",
 		first + "{ name = 'port.node0', address = 'a:2' }": "nodes[1].name",

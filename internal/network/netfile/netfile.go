@@ -238,8 +238,9 @@ func (n *Network) Processes() []Process {
 				Process{RoleLedger, node.Name, node.Key, hostOf(node.Reach()), l, j, node.Address, node.Inner})
 		}
 		for j, gateway := range l.Gateways {
+			host := hostOf(gateway.Address)
 			gateways = append(gateways,
-				Process{RoleGateway, gateway.Name, gateway.Key, hostOf(gateway.Address), l, j, gateway.Address, Inner{}})
+				Process{RoleGateway, gateway.Name, gateway.Key, host, l, j, gateway.Address, Inner{}})
 		}
 	}
 	for _, relay := range n.Relays {

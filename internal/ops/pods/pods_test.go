@@ -88,7 +88,8 @@ func TestAPodHasInnerAddressesOnlyWhileTheAdminHas(t *testing.T) {
 		if err == nil {
 			err = Unpack(pod, values.Files)
 		}
-		if got, _ := os.ReadFile(netfile.InnerFile(pod.File)); err != nil || string(got) != want || digests[values.Digest] {
+		got, _ := os.ReadFile(netfile.InnerFile(pod.File))
+		if err != nil || string(got) != want || digests[values.Digest] {
 			t.Errorf("got %q and %v, want %q under a new digest", got, err, want)
 		}
 		digests[values.Digest] = true
