@@ -257,7 +257,7 @@ func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) e
 			return fmt.Errorf("notices of block %d: %w", block.Height, err)
 		}
 		if peer, granted, ok := notice.Grant(); ok {
-			entryOf(a.peers, peer).grant.follow(granted, now)
+			entryOf(a.peers, peer).follow(granted, now)
 		} else if notice.Kind == event.Backlog {
 			entryOf(a.peers, notice.Peer).hear(notice.Queue, now, a.limits)
 		}

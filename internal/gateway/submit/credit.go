@@ -23,12 +23,12 @@ type flow struct {
 	grant     grant
 	callBytes float64
 	// heard is when the last reading came, and moved when the last period ended. That counted for a span, its
-	// slowest call took so long, and it left a queue if queued is set: one that its holder has stated, if stated is.
+	// slowest call took so long, and it left a queue if queued is set.
 	// period sums the readings since.
-	heard, moved   time.Time
-	span, took     time.Duration
-	queued, stated bool
-	period         reading
+	heard, moved time.Time
+	span, took   time.Duration
+	queued       bool
+	period       reading
 	// pace is what it has lately passed, and usual the same while it kept up, which it last did at keptUp.
 	pace, usual throughput
 	keptUp      time.Time
@@ -61,17 +61,22 @@ type flow struct {
 type grant struct {
 	calls, bytes float64
 	at           time.Time
-	// stated is the peer's last word, to which those may have yet to rise.
+	// stated is the peer's last word, which those may have yet to reach.
 	stated route.Grant
 }
 
-// follow takes a lower grant at once. A higher one may come from a single block that happened to have room, so the
-// grant at most doubles in a second.
-func (g *grant) follow(stated route.Grant, now time.Time) {
-	next := grant{float64(stated.Calls), float64(stated.Bytes), now, stated}
-	if g.calls > 0 {
-		growth := math.Exp2(now.Sub(g.at).Seconds())
-		next.calls, next.bytes = min(next.calls, g.calls*growth), min(next.bytes, max(g.bytes, 1)*growth)
+// follow moves the grant towards the peer's word. A high one may come from a single block that happened to have room,
+// so it at most doubles in a second. A low one may come from a peer that crawled for a moment, so it falls slowly,
+// unless the flow is flooded.
+func (f *flow) follow(stated route.Grant, now time.Time) {
+	g, next := &f.grant, grant{float64(stated.Calls), float64(stated.Bytes), now, stated}
+	if since := now.Sub(g.at); g.calls > 0 {
+		rise, kept := math.Exp2(since.Seconds()), fading(min(since, leastBlock), grantMemory)
+		if f.isFlooded(now) {
+			kept = 0
+		}
+		next.calls = min(max(next.calls, g.calls*kept), g.calls*rise)
+		next.bytes = min(max(next.bytes, g.bytes*kept), max(g.bytes, 1)*rise)
 	}
 	*g = next
 }
@@ -105,7 +110,7 @@ func callsIn(span time.Duration, rate float64) int {
 func (f *flow) enter(size int, now time.Time) {
 	// An idle flow has heard no more grants to rise by.
 	if f.open == 0 {
-		f.grant.follow(f.grant.stated, now)
+		f.follow(f.grant.stated, now)
 	}
 	f.open++
 	f.line.enter(1, now)
@@ -163,11 +168,12 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	f.steer(now, span, limits)
 	// The next block of a ledger that is short of CPU is far off, so one is enough.
 	overloaded := f.queued && stays && !mayFalter || r.slow && surge
-	if overloaded && !f.jammed && r.waiting > max(leastLimit, callsIn(long, best)) {
+	// A few bad seconds foretell a long wait as well as an overload does, so it must also have come true, or lasted.
+	shown := f.line.age(now) > long || now.Sub(f.keptUp) >= long+span
+	if overloaded && shown && !f.jammed && r.waiting > max(leastLimit, callsIn(long, best)) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
 	f.behind = late && (stays || f.behind) || f.behind && (f.isHurried(now) || f.isFlooded(now))
-	f.stated = r.waiting > max(leastLimit, callsIn(shortWait, best))
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
@@ -240,16 +246,13 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 	patient := patience >= longPatience
 	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
 	flooded := f.isFlooded(now)
-	// Otherwise the pace is only what was asked of the flow, until some calls have used much of their time. A delay
-	// that nobody states may be latency, which fewer calls would not shorten, so it must be half of their timeout.
-	delay, few := max(patience/2, timeout/2-trip), fewCalls
-	if f.stated {
-		// Chance alone moves a few calls by much.
-		delay, few = patience/2, max(leastLimit, min(fewCalls, f.pace.passing(timeout*3/4)))
-	}
-	pressed := flooded || f.line.age(now) > trip+min(delay, limits.longWait())
+	// Otherwise the pace is only what was asked of the flow, until some calls have used half of their time. A shorter
+	// delay may be latency or a standstill, which fewer calls would not mend.
+	pressed := flooded || f.line.age(now) > min(max(trip+patience/2, timeout/2), trip+limits.longWait())
+	// Chance alone moves a few calls by much.
+	few := fewCalls
 	if flooded {
-		patience = max(patience/3, timeout/4-trip)
+		patience, few = max(patience/3, timeout/4-trip), min(few, f.pace.passing(timeout*3/4))
 	}
 	switch {
 	case f.behind && !f.isSilent(f.heard, now) && pressed:
@@ -257,7 +260,7 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
 		}
-		return max(few, f.pace.passing(trip+max(patience, shortWait)))
+		return max(leastLimit, few, f.pace.passing(trip+max(patience, shortWait)))
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
 	}

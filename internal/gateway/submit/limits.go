@@ -71,6 +71,8 @@ const (
 	calleeMemory = time.Minute
 	// Each period moves a flow's trip by one of these parts.
 	quickParts, slowParts = 3, 16
+	// grantMemory is the time in which a grant falls by two thirds at most.
+	grantMemory = 10 * time.Second
 	// A flow knows the size of about so many calls.
 	sizedCalls = 64
 	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
