@@ -83,7 +83,8 @@ func (s *sound) save() {
 	if s.returning > 0 {
 		block.Notices = event.AppendGrant(nil, "bank", grant)
 	}
-	if q := (event.Queue{Open: uint64(len(s.sent)), Passed: uint64(s.returning)}); q.Passed > 0 && q.Open+q.Passed >= 4 {
+	q := event.Queue{Open: uint64(len(s.sent)), Passed: uint64(s.returning)}
+	if q.Passed > 0 && q.Open+q.Passed >= leastLimit/2 {
 		if waits {
 			q.Waiting = q.Open
 		}
@@ -103,13 +104,14 @@ func TestAHostThatStandsStillForAFewSecondsHasNothingRefusedR30(t *testing.T) {
 			d := newDistant(t, seed)
 			s := &sound{model: d.model, random: d.random}
 			s.callee, s.way = "", 600*time.Millisecond
-			// The load may rise at any time, and the peer has room for half as much again.
+			// The load may rise just before the trouble, which takes about 4 s at most.
 			burst, troubles := []float64{1, 2, 5}[s.random.IntN(3)], 1+s.random.IntN(2)
 			s.room = rate * burst * []float64{1.5, 3, 10}[s.random.IntN(3)]
 			s.carry(10*time.Second, rate, standstill{})
 			s.carry(time.Duration(s.random.IntN(15))*fastBlock, rate*burst, standstill{})
 			for range troubles {
-				span, still, room := time.Duration(4+s.random.IntN(20/troubles-3))*fastBlock, stills[s.random.IntN(5)], s.room
+				span := time.Duration(4+s.random.IntN(20/troubles-3)) * fastBlock
+				still, room := stills[s.random.IntN(len(stills))], s.room
 				if still == (standstill{}) {
 					s.room = rate / 4 // It crawls.
 				}
