@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-const rests = "the node rests its service"
+const rests = "the node quarantines its service"
 
 // holdStill leaves a simulated ledger in a handler that hangs, for longer than a test takes.
 func holdStill(o *testnet.Operator) {

@@ -132,7 +132,7 @@ func (c collector) collectState(p reading, emit emitter) {
 
 func (c collector) collectProgress(emit emitter) {
 	run, _ := c.stuckRun()
-	emit("stuck_handler", "1 while a handler has not returned, or its service rests.", oneIf(run != ""), nil)
+	emit("stuck_handler", "1 while a handler has not returned, or its service is quarantined.", oneIf(run != ""), nil)
 	emit("block_overdue", "1 while work has waited for a block for several intervals.",
 		oneIf(c.blockOverdue.Load()), nil)
 }
