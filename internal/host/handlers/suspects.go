@@ -50,7 +50,7 @@ func (h *Watcher) recallSuspects() {
 	}
 	h.eraseNote()
 	for _, suspect := range h.suspects {
-		h.logger.Error("a handler has hung or ended this node's process, so the node rests its service",
+		h.logger.Error("a handler has hung or ended this node's process, so the node quarantines its service",
 			"handler", suspect.String())
 	}
 }
@@ -66,7 +66,7 @@ func (h *Watcher) write(name string, suspects ...broker.Suspect) error {
 
 func (h *Watcher) writeSuspects() {
 	if err := h.write(suspectsFile, h.suspects...); err != nil {
-		h.logger.Warn("cannot record which services rest", "error", err)
+		h.logger.Warn("cannot record which services are quarantined", "error", err)
 	}
 }
 
@@ -81,7 +81,7 @@ func (h *Watcher) acquit(harmless func(broker.Suspect) bool) {
 		if !harmless(suspect) {
 			return false
 		}
-		h.logger.Info("the node no longer rests a service on this call's account", "handler", suspect.String())
+		h.logger.Info("the node no longer quarantines a service on this call's account", "handler", suspect.String())
 		return true
 	})
 	if len(h.suspects) < before {
