@@ -78,5 +78,5 @@ func TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach(t *testing.T) {
 	if _, rests := absent.Suspect(); rests {
 		wrong = errors.New("the node still rests the service")
 	}
-	openbug.Shows(t, "A node that missed an order goes on resting a service", wrong)
+	openbug.Shows(t, "A node that missed an order keeps a service in quarantine", wrong)
 }
