@@ -127,7 +127,7 @@ def start(hosts: Hosts) -> None:
     for host in hosts:
         running[host] = [launch(host, role, name) for role, name in processes[host]]
     for ledger in {name.split(".")[0] for name in booted}:
-        threading.Thread(target=name_the_absent, args=(ledger, booted - outdated), daemon=True).start()
+        threading.Thread(target=name_the_absent, args=(ledger, booted), daemon=True).start()
 
 
 def name_the_absent(ledger: str, nodes: set[str]) -> None:
