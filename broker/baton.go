@@ -50,6 +50,7 @@ func (w *workerRecord) read(r *codec.Reader) {
 			w.Crew[lot] = txn.Shift(r.Uint())
 		}
 		w.roll = readRoll(r, w.Baton)
+		w.readKept(r)
 	} else if r.Len() > 0 {
 		w.gone = uint32(r.Uint())
 	}
@@ -62,7 +63,7 @@ func (b *Block) saveWorker(w *workerRecord) {
 	for _, shift := range w.Crew {
 		out = codec.AppendUints(out, uint64(shift))
 	}
-	if out = w.roll.append(out, w.Baton); w.gone != 0 {
+	if out = w.appendKept(w.roll.append(out, w.Baton)); w.gone != 0 {
 		out = codec.AppendUints(out, uint64(w.gone))
 	}
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
@@ -77,12 +78,7 @@ func (w *workerRecord) outdate() {
 }
 
 // holder is the shift whose votes on a pair stand.
-func (w *workerRecord) holder(p *pair) txn.Shift {
-	if len(w.Crew) == 0 {
-		return w.Holder
-	}
-	return w.Crew[txn.LotOf(p.routes.peer.Name, p.name.From, p.name.Lane)]
-}
+func (w *workerRecord) holder(p *pair) txn.Shift { return w.HolderOf(p.sender(), p.name.Lane) }
 
 func (w *workerRecord) hasLeft(name uint32) bool { return name != 0 && name == w.gone }
 
@@ -91,10 +87,10 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 	switch name := txn.NameOf(op.Round); {
 	case op.Kind == txn.Leave && op.Index == 0 && len(w.Crew) == 0:
 		w.gone = name
-	case w.InCrew(name) == (op.Kind == txn.Join):
+	case op.Kind == txn.Join && w.InCrew(name), op.Kind == txn.Leave && !w.Has(name):
 		return event.Result{Code: event.Done}
 	case op.Kind == txn.Leave && op.Index > 0:
-		b.summonses = append(b.summonses, summons{w, name, op.Index})
+		b.summonses = append(b.summonses, summons{worker: w, name: name, after: op.Index})
 		return event.Result{Code: event.Done}
 	case op.Kind == txn.Leave:
 		if left := w.Left(name); len(left.Crew) > 0 || !op.Accept {

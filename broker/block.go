@@ -263,7 +263,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
 		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew, txn.EarlyBallot,
-			txn.Retract, txn.Clear:
+			txn.Retract, txn.Clear, txn.Keep:
 			result = b.work(op)
 		case txn.Report:
 			result = b.takeReport(op)

@@ -87,7 +87,7 @@ func (b *Block) followHolder(p *pair) {
 // copy of a crew keeps its place though it is dead, and a live one cannot join while it has no free hand.
 func (b *Block) isForsaken(w *workerRecord, p *pair) bool {
 	service := b.service(p.name.To)
-	if b.settings.versions.Rules < forsakenRules || service == nil || !w.InCrew(p.custody.givenTo) {
+	if b.settings.versions.Rules < forsakenRules || service == nil || !w.Has(p.custody.givenTo) {
 		return false
 	}
 	half, unheard := service.StallLimit()/2, b.env.Height-min(w.roll[p.custody.givenTo], b.env.Height)

@@ -39,7 +39,7 @@ func (r roll) append(out []byte, baton txn.Baton) []byte {
 
 // hear takes any vote or sign, even a void one.
 func (b *Block) hear(w *workerRecord, name uint32) {
-	if w.roll[name] < b.env.Height && w.InCrew(name) {
+	if w.roll[name] < b.env.Height && w.Has(name) {
 		w.roll.note(name, b.env.Height)
 		b.saveWorker(w)
 	}
@@ -50,11 +50,15 @@ type summons struct {
 	worker *workerRecord
 	name   uint32
 	after  uint64
+	// yields makes it the end of a Keep instead, which must follow the summonses before it.
+	yields bool
 }
 
 func (b *Block) dismissUnheard() {
 	for _, s := range b.summonses {
-		if s.worker.roll[s.name] <= s.after {
+		if s.yields {
+			b.yield(s.worker, s.name)
+		} else if s.worker.roll[s.name] <= s.after {
 			b.changeCrew(s.worker, &txn.Op{Kind: txn.Leave, Round: uint64(s.name) << 32, Accept: true})
 		}
 	}

@@ -89,6 +89,8 @@ func (b *Block) work(op *txn.Op) event.Result {
 		return b.takeEarlyBallot(w, p, op)
 	case txn.Clear:
 		return b.takeClear(p, op)
+	case txn.Keep:
+		return b.takeKeep(w, p, op)
 	case txn.Retract:
 		return b.takeRetract(p, op)
 	}
@@ -121,7 +123,7 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	case cast.Index <= p.done:
 		return event.Result{Code: event.TooLate, Detail: "the call is decided"}
 	case !holds:
-		w.Holder, w.Crew = shift, nil
+		w.Holder, w.Crew, w.Kept = shift, nil, nil
 		w.outdate()
 		b.touch(p)
 	}
@@ -191,7 +193,7 @@ func (b *Block) cutoffIsAhead(p *pair) bool {
 // noteVerdict ends the pair's round if the worker may have built later votes on a call that did not run (W3, W4).
 // The service is nil while it is not registered, and its worker's votes may outlast that.
 func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *remark, reason contract.Reason) {
-	if m.voted {
+	if b.worker(p.name.To).endKeep(p, call.Index); m.voted {
 		b.worker(p.name.To).outdate()
 	}
 	if reason == contract.Executed {

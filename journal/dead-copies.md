@@ -23,5 +23,5 @@ Only the last was built. With 24 dead copies and two live ones, the first call t
 
 ## The heir of a slow call
 
-A slow call moves once, and its heir is then left alone, unless it hangs on another run too. If the heir takes one run at a time, its other pairs wait. Moving them while the call stays was [tried and undone](renewals.md#kept-lots).
+A slow call moves once, and its heir is then left alone, unless it hangs on another run too. If the heir takes one run at a time, its other pairs waited. Moving them while the call stays was [tried and undone](renewals.md#kept-lots), and later [built another way](kept-pairs.md).
 Another stream could have voted under the heir's shift, but two copies would then share a round, and a vote could count on one that lost (W3).

@@ -49,4 +49,4 @@ The aim was to replace the window, the desk and the crew by credits, and by hear
 
 Credits would so have been a fourth mode. They are worth building when rules 6 and those workers go.
 
-One known issue remains: a slow call that takes all of its heir's hands holds up that copy's other pairs. The heir could give up its other lots, but the pairs of the call's own lot would still wait.
+A slow call that took all of its heir's hands still held up that copy's other pairs, until copies [kept pairs](kept-pairs.md).

@@ -54,6 +54,6 @@ The baton recorded the kept ones, so that no `Join` took them. Once a hand was f
 | Its test of a whole crew timed out once in CI | Not traced. |
 
 It also did little for a crew of two, and nothing for a pair in the slow call's own lot. The bug that it fixed makes calls wait, while it had sound calls rolled back in plain use.
-So "A slow call holds up the other pairs of one shared copy" is open again, and `TestASlowCallHoldsUpNoOtherPairOfACrewW5` shows it.
+So "A slow call holds up the other pairs of one shared copy" was open again, until copies [kept pairs](kept-pairs.md).
 
 Another attempt should take back only the lots that were lent, and none with a slow call in hand. It should first add the operation to the simulation.

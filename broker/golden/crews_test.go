@@ -35,3 +35,22 @@ func crews(w *world) {
 		w.carry(1)
 	}
 }
+
+// A copy keeps a pair and gives away its lots. The pair goes back to its lot after the first of its two calls.
+func keptPairs(w *world) {
+	s := w.stage("ab", clerk())
+	s.do(s.a, s.call("b/worker", "slow"), s.call("b/worker", "quick"))
+	s.rounds(1)
+	for name := range uint64(2) {
+		s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: (name + 1) << 32})
+	}
+	keep := txn.Op{Kind: txn.Keep, Service: "worker", Peer: txn.AddressOf("a/app"), Index: 1, Accept: true}
+	keep.Round = s.b.View().Baton("worker").HolderOf(keep.Peer, 0).Round(0)
+	s.do(s.b, keep)
+	s.is(len(s.b.View().Baton("worker").Copies()), 1)
+	s.do(s.b, txn.Op{
+		Kind: txn.Ballot, Service: "worker", Peer: keep.Peer, Round: keep.Round,
+		Votes: []txn.Cast{{Index: 1, Answer: txn.Accepts}, {Index: 2, Answer: txn.Accepts}},
+	})
+	s.is(routeOf(s.b, s.a).Decided, 1)
+}

@@ -19,7 +19,7 @@ var storiesSince = map[uint32]map[string]story{
 
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
-		"documents": {play: documents},
+		"documents": {play: documents}, "kept pairs": {play: keptPairs},
 	},
 }
 

@@ -163,7 +163,7 @@ var codeNames = map[event.Code]string{
 
 var opNames = [...]string{
 	txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin",
-	txn.Join: "join", txn.Leave: "leave", txn.Invoke: "invoke",
+	txn.Join: "join", txn.Leave: "leave", txn.Invoke: "invoke", txn.Keep: "keep",
 }
 
 func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {

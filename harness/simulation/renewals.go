@@ -3,7 +3,6 @@ package simulation
 import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // renewals wants a cause for each time that a stall limit begins again (W6). This simulation's gateways hand no call
@@ -44,9 +43,5 @@ func (m *monitor) renewals(l *ledger, b *block) {
 }
 
 func holderOf(b *block, pair contract.Pair) uint32 {
-	baton := b.view.Baton(pair.To.Service)
-	if len(baton.Crew) == 0 {
-		return baton.Holder.Name()
-	}
-	return baton.Crew[txn.LotOf(pair.From.Ledger, pair.From.Service, pair.Lane)].Name()
+	return b.view.Baton(pair.To.Service).HolderOf(pair.From, pair.Lane).Name()
 }

@@ -74,7 +74,7 @@ var mustSee = []string{
 	"delivery without room",
 	"send: known", "send: conflict", "send: barred", "send: after missing", "send: backpressure", "send: peer frozen",
 	"withdraw: done", "withdraw: known", "cancel: done", "cancel: too late", "vote: too late",
-	"worker's votes are void", "join: done", "leave: done",
+	"worker's votes are void", "join: done", "leave: done", "kept pair outlasts its lot",
 	"second verdict: executed", "second verdict: refused", "second verdict: expired", "second verdict: cancelled",
 	"verdict: executed", "verdict: refused", "verdict: expired", "verdict: cancelled", "verdict: stalled",
 	"verdict: failed",

@@ -124,14 +124,18 @@ func (w *worker) keepCrew(d *desk, baton txn.Baton) {
 	op := txn.Op{Kind: txn.Join, Service: workerService, Round: uint64(w.shift)}
 	if baton.InCrew(w.shift.Name()) {
 		mistaken := w.chance(0.05)
-		gone := slices.IndexFunc(baton.Crew, func(s txn.Shift) bool {
+		shifts := slices.Clone(baton.Crew)
+		for _, kept := range baton.Kept {
+			shifts = slices.Insert(shifts, 0, kept.Shift)
+		}
+		gone := slices.IndexFunc(shifts, func(s txn.Shift) bool {
 			lives := slices.ContainsFunc(d.copies, func(c *worker) bool { return c.shift.Name() == s.Name() })
 			return mistaken || !lives
 		})
 		if gone < 0 {
 			return
 		}
-		op.Kind, op.Round = txn.Leave, uint64(baton.Crew[gone])
+		op.Kind, op.Round = txn.Leave, uint64(shifts[gone])
 	}
 	w.unanswered++
 	w.cast(d, op)
@@ -139,11 +143,14 @@ func (w *worker) keepCrew(d *desk, baton txn.Baton) {
 
 // shiftOn returns false if another copy of the crew has the pair.
 func (w *worker) shiftOn(d *desk, pair contract.Pair) (txn.Shift, bool) {
-	crew := w.finalized().Baton(workerService).Crew
-	if len(crew) == 0 {
+	baton := w.finalized().Baton(workerService)
+	if len(baton.Crew) == 0 {
 		return w.shift, d.reserved == nil
 	}
-	shift := crew[txn.LotOf(pair.From.Ledger, pair.From.Service, pair.Lane)]
+	shift := baton.HolderOf(pair.From, pair.Lane)
+	if shift != baton.Crew[txn.LotOf(pair.From.Ledger, pair.From.Service, pair.Lane)] {
+		w.seen["kept pair outlasts its lot"]++
+	}
 	return shift, shift.Name() == w.shift.Name()
 }
 
@@ -199,6 +206,9 @@ func (w *worker) vote(d *desk, pair contract.Pair) {
 	}
 	for _, call := range calls {
 		_, spec, err := app.ParsePayload(call.GetPayload())
+		if d.reserved != nil && call.GetIndex() > voted {
+			w.mayKeep(d, pair, round, call.GetIndex())
+		}
 		if spec.StallMs == app.StallForever {
 			return
 		}
@@ -223,6 +233,18 @@ func (w *worker) vote(d *desk, pair contract.Pair) {
 		}
 		w.after(delay, func() { w.cast(d, vote) })
 	}
+}
+
+// mayKeep has a copy now and then keep a pair, and mostly give away its lots too.
+func (w *worker) mayKeep(d *desk, pair contract.Pair, round, through uint64) {
+	if w.finalized().Registry().InForce().Rules < txn.KeepRules || !w.chance(0.1) {
+		return
+	}
+	w.unanswered++
+	w.cast(d, txn.Op{
+		Kind: txn.Keep, Service: pair.To.Service, Peer: pair.From, Lane: pair.Lane, Round: round, Index: through,
+		Accept: w.chance(0.7),
+	})
 }
 
 func (w *worker) cast(d *desk, vote txn.Op) {

@@ -270,6 +270,10 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 		for _, shift := range baton.Crew {
 			response.Crew = append(response.Crew, uint64(shift))
 		}
+		for _, kept := range baton.Kept {
+			response.Crew = append(response.Crew, uint64(kept.Shift))
+			response.Kept = append(response.Kept, &ferryv1.Pair{From: kept.Peer.String(), Lane: uint32(kept.Lane)})
+		}
 		if timeMs := r.block.GetTimeUnixMs(); r.Registry().InForce().Rules >= txn.WorkRules {
 			response.AheadMs = timeMs - r.ClockMs(timeMs)
 		}

@@ -2,7 +2,6 @@ package offer
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -184,16 +182,6 @@ func TestAnInheritedCallExcusesNoOtherRunInHandW5(t *testing.T) {
 	if r.benchIfHung(now.Add(2 * leastHang)); r.crew.bench.since.IsZero() {
 		t.Error("the heir hangs on a run of its own, and keeps its pairs")
 	}
-}
-
-func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	r, _ := busyHeir(t)
-	var wrong error
-	last := r.desk.runs[len(r.desk.runs)-1]
-	if last.begun.IsZero() && r.serves(last.pair) && r.crew.bench.since.IsZero() {
-		wrong = errors.New("another pair's run still waits behind the slow call")
-	}
-	openbug.Shows(t, "A slow call holds up the other pairs of one shared copy", wrong)
 }
 
 func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {

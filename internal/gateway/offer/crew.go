@@ -1,7 +1,9 @@
 package offer
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +20,14 @@ import (
 // silent. Other gateways do so only when blocks show nothing of it, as when that gateway has failed.
 type crew struct {
 	name uint32
-	// lots has each lot's shift, as of the block readAt. It is empty until the first read.
+	// lots has each lot's shift and then each kept pair's, as of the block readAt. It is empty until the first read.
 	lots   []uint64
 	readAt uint64
 	// awaited has the copies that blocks must soon show at work.
 	awaited map[uint32]awaited
 	bench   bench
 	absences
+	keeps
 }
 
 func (c *crew) hasOthers() bool {
@@ -32,19 +35,23 @@ func (c *crew) hasOthers() bool {
 }
 
 // holder names the copy that serves a pair. Until a read tells, that may be this one.
-func (c *crew) holder(o *offered) uint32 { return c.holderOf(o.lot) }
+func (c *crew) holder(o *offered) uint32 { return c.holderOf(o.from, o.lot) }
 
-func (c *crew) holderOf(lot int) uint32 {
+func (c *crew) holderOf(from caller, lot int) uint32 {
 	if len(c.lots) == 0 {
 		return c.name
 	}
-	return txn.NameOf(c.lots[lot])
+	return txn.NameOf(shiftAmong(c.lots, c.kept, from, lot))
 }
 
-func (s *stream) serves(o *offered) bool { return s.servesLot(o.lot) }
+func shiftAmong(lots []uint64, kept map[caller]uint64, from caller, lot int) uint64 {
+	return cmp.Or(kept[from], lots[lot])
+}
 
-func (s *stream) servesLot(lot int) bool {
-	return s.crew == nil || s.crew.holderOf(lot) == s.crew.name
+func (s *stream) serves(o *offered) bool { return s.servesCaller(o.from, o.lot) }
+
+func (s *stream) servesCaller(from caller, lot int) bool {
+	return s.crew == nil || s.crew.holderOf(from, lot) == s.crew.name
 }
 
 // shiftOf is the shift whose votes the stream would ask for on a pair.
@@ -52,7 +59,7 @@ func (s *stream) shiftOf(o *offered) txn.Shift {
 	if s.crew == nil || len(s.crew.lots) == 0 {
 		return s.shift.Shift
 	}
-	return txn.Shift(s.crew.lots[o.lot])
+	return txn.Shift(shiftAmong(s.crew.lots, s.crew.kept, o.from, o.lot))
 }
 
 // roundOf is the pair's latest round that the stream knows of.
@@ -112,7 +119,7 @@ func (s *stream) readLots(ctx context.Context, height uint64) ([]uint64, *ferryv
 
 // checkPlace ends the stream of a copy that has no lot, unless it sits out beside others. Its worker then joins anew.
 func (s *stream) checkPlace(lots []uint64) error {
-	if len(lots) != txn.Lots || !s.crew.isIn(lots) && !s.crew.bench.lasts(s.stallLimit) {
+	if len(lots) < txn.Lots || !s.crew.isIn(lots) && !s.crew.bench.lasts(s.stallLimit) {
 		return cause.Error(cause.Unavailable("other copies have taken this one's pairs"))
 	}
 	return nil
@@ -120,25 +127,28 @@ func (s *stream) checkPlace(lots []uint64) error {
 
 // followCrew takes the lots as a read found them. It returns false if some have changed hands.
 func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
-	c, before := s.crew, s.crew.lots
+	c, before, keptBefore, kept := s.crew, s.crew.lots, s.crew.kept, keptOf(res)
+	c.bench.followKept(kept, c.name)
 	if err := s.checkPlace(res.Crew); err != nil {
 		return false, err
 	}
 	if c.readAt = res.Height; len(c.summonses) > 0 {
 		wake.Raise(s.calling)
 	}
-	if slices.Equal(before, res.Crew) {
+	if slices.Equal(before, res.Crew) && maps.Equal(keptBefore, kept) {
 		return true, nil
 	}
 	// The list tells which of the pairs that it gains have calls whose stall limit runs.
-	c.lots, s.relist = res.Crew, true
+	c.lots, c.kept, s.relist = res.Crew, kept, true
 	if c.isIn(c.lots) {
 		c.bench = bench{} // It may have stayed only as the last.
 	}
 	if len(before) == 0 {
 		s.known = max(s.known, res.Height)
 	}
-	s.restart(func(o *offered) bool { return len(before) == 0 || before[o.lot] != c.lots[o.lot] })
+	s.restart(func(o *offered) bool {
+		return len(before) == 0 || shiftAmong(before, keptBefore, o.from, o.lot) != uint64(s.shiftOf(o))
+	})
 	s.callRoll(res.Height, time.Now())
 	return false, nil
 }

@@ -58,6 +58,7 @@ func (s *stream) look(now time.Time) (busy bool) {
 	}
 	if s.crew != nil {
 		s.vouch(now)
+		s.keepIfBusy(now)
 	}
 	if len(d.runs) == 0 {
 		return false

@@ -105,6 +105,16 @@ func (b *bench) decided(o *offered, index uint64, voted bool) {
 	}
 }
 
+// followKept takes the pairs that copies keep. Such a call is slow for its heir too, and no Join can move it.
+func (b *bench) followKept(kept map[caller]uint64, own uint32) {
+	for o := range b.held {
+		if kept[o.from] != 0 && txn.NameOf(kept[o.from]) != own {
+			delete(b.held, o)
+			b.cleared = true
+		}
+	}
+}
+
 // benchIfHung leaves the stream open, since its worker would at once open another. A call that has already held up
 // another copy says nothing of this one, and nor do the runs that wait for a hand. Any other run that it owes does.
 func (s *stream) benchIfHung(now time.Time) {
@@ -143,5 +153,6 @@ func (s *stream) logLoss(why string) {
 func (s *stream) noteVote(h *handed, now time.Time) {
 	if s.crew.bench.cleared = true; h != nil {
 		s.offering.longestGap(s.service, min(now.Sub(s.desk.owedSince), now.Sub(h.sent)), now)
+		s.offering.usualRun(s.service, max(min(s.desk.held(h, now), now.Sub(h.sent)), 1))
 	}
 }

@@ -112,7 +112,8 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 			Pair: s.pairOf(o), Round: o.round, After: o.read, Limit: uint32(limit),
 		})
 	}
-	if len(reading) == 0 && (!s.unsure || len(s.pairs) == 0) {
+	// Only a read tells a copy that the last pair which it kept has gone back to its lot.
+	if len(reading) == 0 && (!s.unsure || len(s.pairs) == 0 && (s.crew == nil || len(s.crew.kept) == 0)) {
 		return nil, nil
 	}
 	s.unsure = false

@@ -90,7 +90,7 @@ func (s *stream) noteIncoming(calls []*ledgerv1.IncomingCall) {
 	for _, call := range calls {
 		from := callerOf(call.Pair)
 		late := s.idle[from] != nil && call.Call.Index <= s.idle[from].decided
-		if late || !s.servesLot(txn.LotOf(from.ledger, from.service, from.lane)) {
+		if late || !s.servesCaller(from, from.lot()) {
 			continue
 		}
 		s.incoming.add(from, call.Call, now)

@@ -32,6 +32,8 @@ func (c caller) address() contract.Address {
 	return contract.Address{Ledger: c.ledger, Service: c.service}
 }
 
+func (c caller) lot() int { return txn.LotOf(c.ledger, c.service, c.lane) }
+
 // op begins an operation on the caller's pair with a service.
 func (c caller) op(kind txn.Kind, service string, round uint64) txn.Op {
 	return txn.Op{Kind: kind, Service: service, Peer: c.address(), Lane: c.lane, Round: round}

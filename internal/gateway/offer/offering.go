@@ -18,6 +18,7 @@ type offering struct {
 	streams map[string][]*stream
 	signs   map[string]sign
 	gaps    map[string]gap
+	usual   map[string]time.Duration
 }
 
 func (o *offering) add(s *stream) (remove func()) {

@@ -206,8 +206,7 @@ func (s *stream) pair(from caller, decided, received, height uint64) *offered {
 	o := s.pairs[from]
 	if o == nil {
 		if o = s.idle[from]; o == nil {
-			lot := txn.LotOf(from.ledger, from.service, from.lane)
-			o = &offered{from: from.clone(), lot: lot, stale: true}
+			o = &offered{from: from.clone(), lot: from.lot(), stale: true}
 		}
 		delete(s.idle, from)
 		s.pairs[o.from], o.firstSince = o, max(o.firstSince, height)
@@ -354,8 +353,8 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		if s.unsure = true; !voted {
 			s.unservedAt = block.Height
 		}
-		if voted && s.crew != nil {
-			s.crew.hear(s.crew.holderOf(txn.LotOf(verdict.Peer, verdict.Pair.From, verdict.Pair.Lane)), block.Height)
+		if from := callerAt(verdict.Place); voted && s.crew != nil {
+			s.crew.hear(s.crew.holderOf(from, from.lot()), block.Height)
 		}
 		if o == nil {
 			if s.incoming.after(callerAt(verdict.Place), verdict.Index); voted {

@@ -40,13 +40,13 @@ func (f Baton) Copies() (names []uint32) {
 // is full stays as it is.
 func (f Baton) Joined(name uint32) Baton {
 	if len(f.Crew) == 0 {
-		return Baton{f.next(0), f.Version + 1, slices.Repeat([]Shift{f.next(name)}, Lots)}
+		return Baton{f.next(0), f.Version + 1, slices.Repeat([]Shift{f.next(name)}, Lots), nil}
 	}
 	crew, lots := slices.Clone(f.Crew), f.lots()
 	for {
 		richest := slices.MaxFunc(crew, func(a, b Shift) int { return lots[a.Name()] - lots[b.Name()] })
 		if lots[richest.Name()] <= lots[name]+1 {
-			return Baton{f.Holder, f.Version + 1, crew}
+			return Baton{f.Holder, f.Version + 1, crew, f.Kept}
 		}
 		crew[slices.Index(crew, richest)] = f.next(name)
 		lots[richest.Name()]--
@@ -54,12 +54,25 @@ func (f Baton) Joined(name uint32) Baton {
 	}
 }
 
-// Left returns the baton with a copy's lots given to those that have the fewest.
+// Left returns the baton without a copy. Its lots go to a copy that only keeps pairs if there is no other.
 func (f Baton) Left(name uint32) Baton {
-	others := slices.DeleteFunc(slices.Clone(f.Crew), func(s Shift) bool { return s.Name() == name })
-	if len(others) == 0 {
-		return Baton{Holder: f.Holder, Version: f.Version + 1}
+	f.Kept = slices.DeleteFunc(slices.Clone(f.Kept), func(k Kept) bool { return k.Shift.Name() == name })
+	if others := f.others(name); len(others) > 0 {
+		return f.dealt(name, others)
 	}
+	if len(f.Kept) > 0 {
+		return f.dealt(name, []Shift{f.Kept[0].Shift})
+	}
+	return Baton{Holder: f.Holder, Version: f.Version + 1}
+}
+
+// others has the shifts of the lots that a copy does not have.
+func (f Baton) others(name uint32) []Shift {
+	return slices.DeleteFunc(slices.Clone(f.Crew), func(s Shift) bool { return s.Name() == name })
+}
+
+// dealt returns the baton with a copy's lots given to those among the others that have the fewest.
+func (f Baton) dealt(name uint32, others []Shift) Baton {
 	crew, lots := slices.Clone(f.Crew), f.lots()
 	for lot := range crew {
 		if crew[lot].Name() == name {
@@ -68,7 +81,7 @@ func (f Baton) Left(name uint32) Baton {
 			lots[poorest.Name()]++
 		}
 	}
-	return Baton{f.Holder, f.Version + 1, crew}
+	return Baton{f.Holder, f.Version + 1, crew, f.Kept}
 }
 
 // next is the shift for a lot that changes hands now. The version then rises, so a lot that comes back to a copy has

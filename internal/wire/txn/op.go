@@ -67,6 +67,9 @@ const (
 	Retract
 	// Clear says that a worker has outlived a call that it had in hand: Service, Peer, Lane, Index.
 	Clear
+	// Keep has a pair stay with its copy of a crew until the calls up to Index are decided: Service, Peer, Lane, Round.
+	// With Accept, that copy also gives its lots to the others, at the end of the block.
+	Keep
 )
 
 // sendInSeries is the first byte of a Send that has a series, which comes next.
@@ -140,7 +143,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear, Keep:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -222,7 +225,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear, Keep:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -277,7 +280,7 @@ func (op *Op) readAfter(first Kind, r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear, Keep:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

@@ -32,6 +32,8 @@ type Baton struct {
 	Version uint32
 	// Crew, if not empty, holds the baton in Holder's place. It has the shift that serves each lot of pairs (W5).
 	Crew []Shift
+	// Kept has the pairs that do not go by their lots. It is empty if Crew is.
+	Kept []Kept
 }
 
 // Begin returns a shift that may take the baton as it is now. The name must be random. Its top bit is

@@ -36,6 +36,9 @@ func (op *Op) Rules() uint32 {
 	if onTerms || len(op.Terms) > 0 {
 		return DealTermsRules
 	}
+	if op.Kind == Keep {
+		return KeepRules
+	}
 	if op.Kind == EarlyBallot || op.Kind == Retract || op.Kind == Clear {
 		return EarlyRules
 	}
@@ -149,7 +152,7 @@ func (op *Op) checkWork() error {
 
 // isSignLike reports whether the operation is encoded as a Sign is.
 func (op *Op) isSignLike() bool {
-	return op.Kind == Sign || op.Kind == Renew || op.Kind == Retract || op.Kind == Clear
+	return op.Kind == Sign || op.Kind == Renew || op.Kind == Retract || op.Kind == Clear || op.Kind == Keep
 }
 
 func (op *Op) isBallot() bool { return op.Kind == Ballot || op.Kind == EarlyBallot }

@@ -3247,10 +3247,12 @@ type InboxResponse struct {
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// For as many of the pairs as fit, in order, and for one at least.
 	Inboxes []*Inbox `protobuf:"bytes,4,rep,name=inboxes,proto3" json:"inboxes,omitempty"`
-	// The baton's crew.
+	// The baton's crew: the shift of each lot, and then that of each kept pair.
 	Crew []uint64 `protobuf:"varint,5,rep,packed,name=crew,proto3" json:"crew,omitempty"`
 	// How far block time is ahead of the clock that judges deadlines. Zero before rules 5.
-	AheadMs       int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	AheadMs int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	// The pairs that copies keep, each without its `to`.
+	Kept          []*v1.Pair `protobuf:"bytes,7,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3325,6 +3327,13 @@ func (x *InboxResponse) GetAheadMs() int64 {
 		return x.AheadMs
 	}
 	return 0
+}
+
+func (x *InboxResponse) GetKept() []*v1.Pair {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 type Inbox struct {
@@ -4598,14 +4607,15 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xba\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xde\x01\n" +
 	"\rInboxResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x120\n" +
 	"\ainboxes\x18\x04 \x03(\v2\x16.ferry.ledger.v1.InboxR\ainboxes\x12\x12\n" +
 	"\x04crew\x18\x05 \x03(\x04R\x04crew\x12\x19\n" +
-	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\"\x90\x01\n" +
+	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\x12\"\n" +
+	"\x04kept\x18\a \x03(\v2\x0e.ferry.v1.PairR\x04kept\"\x90\x01\n" +
 	"\x05Inbox\x12(\n" +
 	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
@@ -4864,63 +4874,64 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	44, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
 	62, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
 	46, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	64, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	67, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	49, // 35: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
-	62, // 36: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
-	67, // 37: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
-	63, // 38: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
-	68, // 39: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
-	60, // 40: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
-	60, // 41: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
-	68, // 42: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
-	5,  // 43: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 44: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 45: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 46: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 47: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 48: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 49: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 50: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 51: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 52: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 53: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 54: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 55: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 56: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 57: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 58: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
-	50, // 59: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	52, // 60: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	56, // 61: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	54, // 62: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	58, // 63: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
-	6,  // 64: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 65: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 66: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 67: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 68: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 69: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 70: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 71: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 72: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 73: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 74: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 75: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 76: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 77: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 78: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 79: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
-	51, // 80: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	53, // 81: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	57, // 82: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	55, // 83: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	59, // 84: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
-	64, // [64:85] is the sub-list for method output_type
-	43, // [43:64] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	62, // 33: ferry.ledger.v1.InboxResponse.kept:type_name -> ferry.v1.Pair
+	64, // 34: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	67, // 35: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	49, // 36: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
+	62, // 37: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
+	67, // 38: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
+	63, // 39: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
+	68, // 40: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
+	60, // 41: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
+	60, // 42: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
+	68, // 43: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
+	5,  // 44: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 45: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 46: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 47: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 48: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 49: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 50: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 51: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 52: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 53: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 54: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 55: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 56: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 57: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 58: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 59: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	50, // 60: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	52, // 61: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	56, // 62: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	54, // 63: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	58, // 64: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
+	6,  // 65: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 66: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 67: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 68: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 69: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 70: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 71: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 72: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 73: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 74: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 75: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 76: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 77: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 78: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 79: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 80: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	51, // 81: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	53, // 82: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	57, // 83: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	55, // 84: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	59, // 85: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
+	65, // [65:86] is the sub-list for method output_type
+	44, // [44:65] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
