@@ -22,6 +22,32 @@ glossary lacked. The protocol said "from rules 4" or the like 23 times. The chan
 The README's payment, the JSON exchange in `workers.md` and the steps that replace a validator were each run on real processes. The last failed at its first step on a network
 from `ferry init`, which has no members' records, so the page now says to publish them first. Only the tutorial, with its new worker, is run by a test.
 
+## The rewrite for 0.7.0
+
+A review of 0.6.0 found that an operator in trouble could not find the way: recovery was spread over five pages, four fifths of the README was known issues, and the glossary had 143 terms.
+`experiments/size/count.sh` gives these counts. The manual is the README and `docs/`, and notes are the Markdown files under `internal/`, `harness/` and `spec/`.
+
+| | Lines of the product | Declared durations | Glossary's rows | Known issues | Words of the manual | Words of notes |
+|---|---|---|---|---|---|---|
+| 0.6.0, `56d5d291` | 132,361 | 459 | 143 | 67 | 78,569 | 0 |
+| Before this rewrite, `9000d3d1` | 151,504 | 527 | 150 | 54 | 91,264 | 0 |
+| After it, `ebf1e765` | 153,793 | 536 | 79 | 53 | 76,080 | 10,641 |
+
+The manual is smaller than 0.6.0's, though it now covers documents, modules, Kubernetes and logins. **Most of that cut is a move.** The manual and the notes together are still larger than 0.6.0's manual,
+and about 2,500 more words went to the journal, the changelog and `CONTRIBUTING.md`. The product grew with its features, and so did its durations, which were meant to fall. The glossary's rows fell partly because one row may now define two words.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How to shrink | Squeeze sentences, delete details, or move them | Move what only a contributor needs beside its code: relays' thresholds, a node's files, byte formats, the harness. Squeezing had failed once, and deleting would lose limits that still hold. Duplicates were merged. |
+| Recovery | One page with everything, or steps apart from mechanisms | Steps alone, under a table of losses. The bucket has a page for setting it up, and the stale-data check one among the internals. [A kit](kit.md) replaces three lists of files. |
+| Refusals | A reference with stable codes, or none | None in the manual. Each refusal prints its next step, so the page lists only the four flags that are the operator's word, with what a wrong word costs. |
+| Baton, shift, crew and lot | Keep, or replace | Now fencing token, worker session, worker group and partition. "Token", "session" and "partition" each have another meaning here too, but only the protocol's section on workers needs these. A service that rested is now quarantined, in logs too. |
+| `reseat`, `vouch`, `settlement` | Rename the commands, or keep them | Users type them, so they stay. The headings say what they do. |
+| Known issues | By area, or by severity | By severity. A test keeps the README's table equal to the two gravest groups. |
+| Releases | Tags, or a constant | A constant, which a test ties to the changelog's first heading. Release N is 0.N.0. |
+
+The commands of the deployment page and of a restore from the bucket were run as written, with the packaged binary, on four loopback addresses and MinIO, without systemd. The other procedures were shortened from pages whose steps `harness/sites` tests, and were not run again by hand.
+
 ## What is left
 
-The code still has the old words, and `internal/host` and `internal/gateway` are still one package each. No reader who is new to Ferry has yet tried the rewritten manual.
+The code's identifiers still have the old words.
