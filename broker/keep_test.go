@@ -18,15 +18,15 @@ func keeper(t *testing.T) (f *fixture, keeps txn.Shift, other uint32) {
 	f.b.Receive(f.a)
 	f.b.Do(crewOp(txn.Join, 1), crewOp(txn.Join, 2))
 	keeps = f.shiftOn(0)
-	f.codes(f.b.Do(keepOp(keeps, 0, 2)), event.Done)
+	f.codes(f.b.Do(keepOp(keeps, 2)), event.Done)
 	other = 3 - keeps.Name()
 	f.equal(f.baton().Copies(), []uint32{other})
 	return f, keeps, other
 }
 
-func keepOp(shift txn.Shift, lane uint8, through uint64) txn.Op {
+func keepOp(shift txn.Shift, through uint64) txn.Op {
 	return txn.Op{
-		Kind: txn.Keep, Service: "worker", Peer: txn.AddressOf("a/app"), Lane: lane, Round: shift.Round(0),
+		Kind: txn.Keep, Service: "worker", Peer: txn.AddressOf("a/app"), Round: shift.Round(0),
 		Index: through, Accept: true,
 	}
 }
@@ -70,12 +70,12 @@ func TestACopyThatOnlyKeepsPairsIsHeardAndTakesTheLastCopysLotsW5(t *testing.T) 
 	for range 4 {
 		f.b.Step()
 	}
-	summons, sign := crewOp(txn.Leave, keeps.Name()), keepOp(keeps, 0, 0)
+	summons, sign := crewOp(txn.Leave, keeps.Name()), keepOp(keeps, 0)
 	summons.Index, sign.Kind = f.b.Env.Height, txn.Sign
 	f.b.Do(summons, sign)
 	f.b.Do(crewOp(txn.Leave, other))
 	f.equal(f.baton().Copies(), []uint32{keeps.Name()})
-	f.b.Do(keepOp(keeps, 0, 2))
+	f.b.Do(keepOp(keeps, 2))
 	f.equal(f.baton().Copies(), []uint32{keeps.Name()})
 	f.codes(f.b.Do(f.yeses(keeps, 0, 0)[0]), event.Done)
 }
@@ -86,13 +86,13 @@ func TestOnlyTheCopyThatHasACallKeepsItW5(t *testing.T) {
 	f.b.Receive(f.a)
 	lone := f.newShift(9)
 	f.b.Do(f.yeses(lone, 0, 0)[0])
-	f.b.Do(keepOp(lone, 0, 2))
+	f.b.Do(keepOp(lone, 2))
 	f.b.Do(crewOp(txn.Join, 1), crewOp(txn.Join, 2))
 	own := f.shiftOn(0)
-	f.b.Do(keepOp(f.shiftOn(1), 0, 2), keepOp(own, 0, 1), keepOp(own, 0, 3))
+	f.b.Do(keepOp(f.shiftOn(1), 2), keepOp(own, 1), keepOp(own, 3))
 	f.equal([]int{len(f.baton().Kept), len(f.baton().Copies())}, []int{0, 2})
 
 	// A copy whose call ends in the same block has a hand for its other pairs.
-	f.b.Do(keepOp(own, 0, 2), f.yeses(own, 0, 0)[0])
+	f.b.Do(keepOp(own, 2), f.yeses(own, 0, 0)[0])
 	f.equal([]int{len(f.baton().Kept), len(f.baton().Copies())}, []int{0, 2})
 }

@@ -25,7 +25,8 @@ func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
 			defer finish()
 			var begun atomic.Int64
 			for number, gateway := range gateways {
-				bank, err := client.New(client.Config{Gateways: n.Gateways("bank")[gateway:][:1], Token: n.Token("bank")})
+				only := n.Gateways("bank")[gateway:][:1]
+				bank, err := client.New(client.Config{Gateways: only, Token: n.Token("bank")})
 				n.Must(err)
 				t.Cleanup(bank.Close)
 				vote := func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
