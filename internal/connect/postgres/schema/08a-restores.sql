@@ -46,6 +46,8 @@ BEGIN
     server_start = excluded.server_start, database = excluded.database, renewed_at = excluded.renewed_at;
 END $$;
 
+-- Whatever voids a check also fences the copy, apart from a new service, which the copy cannot expect sooner than it
+-- comes. So a short run of transactions asks this once.
 CREATE FUNCTION ferry.is_checked(copy text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM ferry.copies WHERE id = copy AND checked)
@@ -73,6 +75,16 @@ CREATE OR REPLACE FUNCTION ferry.move_in() RETURNS void LANGUAGE sql AS $$
   INSERT INTO ferry.home
   SELECT system_identifier, 'ferry.home'::regclass, pg_current_xact_id()::xid::text::bigint FROM pg_control_system();
 $$;
+
+-- Every transaction asks this, so it leaves out the cluster's identifier, for which PostgreSQL reads a file. A copy has
+-- checked that before it enlisted, and the server has not restarted since.
+CREATE OR REPLACE FUNCTION ferry.fence(copy text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM ferry.copies WHERE id = copy AND server_start = pg_postmaster_start_time()
+    AND (SELECT bool_and(h.relation = h.tableoid AND h.writer = h.xmin::text::bigint) FROM ferry.home h)) THEN
+    RAISE SQLSTATE 'FR001' USING MESSAGE = 'this copy of the connector has been fenced';
+  END IF;
+END $$;
 
 -- pg_repack would write this row anew, as a restore does. It leaves a table alone that has no key.
 ALTER TABLE ferry.home REPLICA IDENTITY FULL, DROP CONSTRAINT home_pkey;

@@ -83,11 +83,9 @@ END $$;
 
 -- An event with no height came from no block. One whose row or completion is still missing waits for the triggers on
 -- indexes, and for the other ledgers' events, which may make it.
-CREATE FUNCTION ferry.has_turn(copy text, e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION ferry.has_turn(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF NOT ferry.is_checked(copy) THEN
-    RETURN false;
-  ELSIF NOT ferry.is_replaying() OR e.height IS NULL THEN
+  IF NOT ferry.is_replaying() OR e.height IS NULL THEN
     RETURN true;
   ELSIF NOT EXISTS (SELECT FROM ferry.next_replayed(e.pair, 1) WHERE pair = e.pair AND ordinal = e.ordinal) THEN
     RETURN e.pair IN (TABLE ferry.passed);
@@ -151,8 +149,10 @@ DECLARE
   last bigint;
   e ferry.inbox;
   moved boolean := false;
+  checked boolean;
 BEGIN
   PERFORM ferry.fence(copy);
+  checked := ferry.is_checked(copy);
   SELECT applied, queued INTO reached, last FROM ferry.pairs WHERE pair = line;
   state := 'done';
   WHILE reached < last LOOP
@@ -160,7 +160,7 @@ BEGIN
     SELECT * INTO e FROM ferry.inbox WHERE pair = line AND ordinal = reached + 1 FOR UPDATE;
     IF NOT FOUND THEN
       state := 'gone';
-    ELSIF NOT ferry.has_turn(copy, e) THEN
+    ELSIF NOT (checked AND ferry.has_turn(e)) THEN
       state := 'held';
     ELSIF (CASE WHEN e.lost AND e.key IS NOT NULL AND ferry.lacks_cause(e) THEN ferry.replay_strays(e) END) THEN
       state := 'gone';

@@ -1,4 +1,4 @@
--- New work begins in two places, a vote and a row that leaves. Both ask ferry.hold.
+-- New work begins in two places, a vote and a row that leaves. Neither happens while ferry.hold gives a reason.
 
 -- This is when the call was last offered, for as long as it has only been offered early.
 ALTER TABLE ferry.incoming ADD early_at timestamptz;
@@ -16,6 +16,7 @@ CREATE PROCEDURE ferry.vote_on(
 DECLARE
   began timestamptz := clock_timestamp();
   allowed integer;
+  checked boolean;
   c ferry.incoming;
   v ferry.vote;
   decided bigint;
@@ -26,13 +27,14 @@ DECLARE
 BEGIN
   PERFORM ferry.fence(copy);
   allowed := ferry.allowance(line, cardinality(indexes));
+  checked := ferry.is_checked(copy);
   COMMIT;
   FOR i IN 1 .. allowed LOOP
     c := ferry.new_incoming(line, indexes[i], payloads[i], longs[i], deadlines[i], nullif(deals[i], '')::jsonb);
     c.attachments := nullif(documents[i], '')::jsonb;
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true), ferry.lock_call(line),
       ferry.lock_call(c.id);
-    EXIT WHEN ferry.hold(copy) IS NOT NULL;
+    EXIT WHEN NOT checked OR ferry.is_replaying();
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
       r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal, r.attachments)

@@ -15,11 +15,14 @@ CREATE TRIGGER keep_outcome
   ON ferry.calls FOR EACH ROW EXECUTE FUNCTION ferry.check_writer();
 
 -- This gives the IDs that a row sends: one list, or one for each leg.
-CREATE FUNCTION ferry.attached(own text[], legs jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
-  SELECT CASE WHEN legs IS NOT NULL THEN (
-    SELECT jsonb_agg(leg -> 'attachments' ORDER BY place) FROM jsonb_array_elements(legs) WITH ORDINALITY l (leg, place))
-  WHEN own IS NOT NULL THEN jsonb_build_array(own) END
-$$;
+CREATE FUNCTION ferry.attached(own text[], legs jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF legs IS NULL THEN
+    RETURN CASE WHEN own IS NOT NULL THEN jsonb_build_array(own) END;
+  END IF;
+  RETURN (
+    SELECT jsonb_agg(leg -> 'attachments' ORDER BY place) FROM jsonb_array_elements(legs) WITH ORDINALITY l (leg, place));
+END $$;
 
 -- A vote's documents follow the first word of its answer. Apps make votes as rows, so the type can gain no field.
 CREATE FUNCTION ferry.attach(vote ferry.vote, VARIADIC ids text[]) RETURNS ferry.vote LANGUAGE plpgsql STABLE AS $$
@@ -31,9 +34,11 @@ BEGIN
   RETURN vote;
 END $$;
 
-CREATE FUNCTION ferry.detach(INOUT answer text, OUT ids text[]) LANGUAGE sql IMMUTABLE AS $$
-  SELECT split_part(answer, ' ', 1), nullif((string_to_array(answer, ' '))[2:], '{}')
-$$;
+CREATE FUNCTION ferry.detach(INOUT answer text, OUT ids text[]) LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  ids := nullif((string_to_array(answer, ' '))[2:], '{}');
+  answer := split_part(answer, ' ', 1);
+END $$;
 
 CREATE OR REPLACE FUNCTION ferry.complete(id text, vote ferry.vote) RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
