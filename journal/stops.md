@@ -13,7 +13,7 @@ machines that were only suspended. After a plain restore the old site confirmed 
 | Stop, then read | It is safe, but a mistyped command or a stale file stops a sound ledger for good. The first prototype did this. |
 | Check, stop, and read again | Chosen. A refusal of the first reading changes nothing. |
 
-The price is a second reading of the archive, which about doubles a restore's time. Only the first machine pays it. The second reading can still refuse, and then says that the ledger is stopped.
+The price was a second reading of the archive, which doubled a restore's time. That [now reads only the end](interfaces.md#a-restore-read-everything-twice), unless the archive has gained something. The second reading can still refuse, and then says that the ledger is stopped.
 
 A stop ends a generation and not a list of seats. A list would miss a validator that a rotation seats while the recovery reads, so the command would have to repeat until no new seat shows.
 

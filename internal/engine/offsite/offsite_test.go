@@ -156,6 +156,30 @@ func TestTheLastBlockNeedsAnHonestValidatorOrAWatermark(t *testing.T) {
 	h.wantRebuilt(h.last, 0, "third")
 }
 
+func TestAReadingIsConfirmedOnlyIfTheArchiveStillEndsWithItsBlock(t *testing.T) {
+	for change, makeIt := range map[string]func(h, rival *history){
+		"nothing":                    func(_, _ *history) {},
+		"a lone copy of the next":    func(h, _ *history) { h.add("third", 1) },
+		"the next block":             func(h, _ *history) { h.add("third", 3) },
+		"only a later checkpoint":    func(h, _ *history) { h.add("third", 0); h.checkpoint(2) },
+		"only a much later block":    func(h, _ *history) { h.add("third", 0); h.add("fourth", 3) },
+		"another result of the last": func(_, rival *history) { rival.add("mended", 4) },
+		"a later generation":         func(h, _ *history) { h.recover(); h.add("third", 3) },
+	} {
+		h := newHistory(t)
+		rival := h.rival()
+		rival.add("first", 0)
+		h.add("first", 3)
+		h.add("second", 2)
+		done, err := h.rebuild(h.read(h.root))
+		h.must(errors.Join(err, done.Doubt))
+		makeIt(h, rival)
+		if got := h.read(h.root).Confirms(done); got != (change == "nothing") {
+			t.Errorf("after the archive has gained %s, it confirms the reading: %v", change, got)
+		}
+	}
+}
+
 func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
 	h := newHistory(t)
 	liar := h.rival()

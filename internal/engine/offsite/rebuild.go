@@ -40,6 +40,9 @@ type Rebuilt struct {
 	Current bool
 	// Doubt, if set, says why the ledger may have attested later blocks.
 	Doubt error
+	// commitment is the last block's, and root attests the next.
+	commitment route.Hash
+	root       route.TrustRoot
 }
 
 // IsDamaged reports whether there is a doubt, and of more than whether the last blocks have reached the archive.
@@ -98,6 +101,23 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 	return done.after(failure), err
 }
 
+// Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt, and
+// has no object of a later one. Rebuild would then give the same store. It reads only the last block's copies.
+func (r *Reader) Confirms(earlier Rebuilt) bool {
+	if earlier.Height == 0 || earlier.Doubt != nil || !r.joined.IsZero() || r.chooseLineage() != nil ||
+		r.lineage[0].generation != earlier.Generation {
+		return false
+	}
+	var unlisted error
+	for range r.heights(r.lineage[0], earlier.Height, &unlisted) {
+		return false
+	}
+	r.learn(earlier.root)
+	last, unjudged := r.judge(r.lineage[0], earlier.Height, false)
+	moved, unread := r.moved(earlier.root)
+	return cmp.Or(unlisted, unjudged, moved, unread) == nil && last.isProof() && last.Commitment == earlier.commitment
+}
+
 // provedCheckpoint is vouchedCheckpoint, but also takes validators that the machine knows only by their successors.
 // untraced keeps why the way back to those has failed, as it would again for any earlier checkpoint.
 func (r *Reader) provedCheckpoint(
@@ -153,7 +173,7 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 		damage = nil
 		more, err = b.takeNext(signed, &damage)
 	}
-	done.Height = b.last.GetHeight()
+	done.Height, done.commitment, done.root = b.last.GetHeight(), event.CommitmentOf(b.last), b.root
 	switch {
 	case err != nil:
 		return done, err

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -110,6 +111,8 @@ type restoring struct {
 	named  Generation
 	// stopper is nil until a try has passed its checks.
 	stopper *Stopper
+	// rebuilt describes the copy that the last try has made from the archive, if it has left that as it was.
+	rebuilt offsite.Rebuilt
 }
 
 // stopOthers follows the last check of a try, and comes before its first change to a node.
@@ -142,7 +145,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
-	end, err := readSource(ctx, reader, local, source, named)
+	end, err := r.readSource(ctx, reader)
 	if err != nil {
 		return nil, err
 	}
@@ -182,6 +185,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 	}
 	if source.Order != nil {
+		r.rebuilt = offsite.Rebuilt{}
 		if end.Place, err = reseat(reader, copied, source.Order, named); err != nil {
 			return nil, err
 		}
@@ -239,9 +243,8 @@ type staged struct {
 	release  func()
 }
 
-func readSource(
-	ctx context.Context, reader *process, local []*process, source Source, named Generation,
-) (s staged, err error) {
+func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, err error) {
+	source, named := r.source, r.named
 	if s.archived, err = isArchive(reader, source.From); err != nil {
 		return s, err
 	} else if !s.archived {
@@ -250,7 +253,7 @@ func readSource(
 			reader.Layout.NodeData(reader.Ledger.Nodes[0].Name))
 	}
 	known, remembered := map[uint64][]route.Hash{named.Height: {named.Commitment}}, uint64(0)
-	for _, p := range local {
+	for _, p := range r.local {
 		file, err := openWatermark(p)
 		if err != nil {
 			return s, err
@@ -268,7 +271,8 @@ func readSource(
 	}
 	cfg := storedConfig(reader)
 	cfg.DataDir, s.release = filepath.Join(cfg.DataDir, incomingDir), func() {}
-	if s.doubt, err = rebuild(ctx, reader, cfg.DataDir, signed, source); err == nil {
+	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil {
+		s.doubt = r.rebuilt.Doubt
 		s.End, err = comet.EndOf(cfg)
 	}
 	return s, err

@@ -59,21 +59,23 @@ func isArchive(p *process, from string) (bool, error) {
 	return false, nil
 }
 
-// rebuild makes a data directory from a node's archive. Its doubt is an offsite.Rebuilt's, unless that is of damage,
-// which fails it.
-func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed, options Source) (doubt, err error) {
+// rebuild makes a data directory from a node's archive, and fails on a doubt that is of damage. It keeps what it has
+// made there earlier, if the archive has gained nothing since.
+func rebuild(
+	ctx context.Context, p *process, dir string, signed offsite.Signed, options Source, earlier offsite.Rebuilt,
+) (rebuilt offsite.Rebuilt, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cfg := storedConfig(p)
 	if cfg.History, err = historyOf(p); err != nil {
-		return nil, err
+		return rebuilt, err
 	}
 	roots, err := knownRoots(p)
-	if err := errors.Join(err, os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
-		return nil, err
+	if err != nil {
+		return rebuilt, err
 	}
-	refuse := func(err error, next string) error {
-		return hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)
+	refuse := func(err error, next string) (offsite.Rebuilt, error) {
+		return rebuilt, hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)
 	}
 	reader, err := offsite.Read(ctx, cfg.Site(), p.Verifiers, roots)
 	if name, named := strings.CutPrefix(options.From, inGeneration); named && err == nil {
@@ -81,46 +83,58 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 		err = cmp.Or(unparsed, reader.Follow(g))
 	}
 	if errors.Is(err, offsite.ErrEmpty) && hasSpans(ctx, cfg.History) {
-		return nil, refuse(fmt.Errorf("%w, and only its old blocks, as under rules 4 or after the loss of %s.recovery",
+		return refuse(fmt.Errorf("%w, and only its old blocks, as under rules 4 or after the loss of %s.recovery",
 			err, p.Ledger.Name), "put that folder back, or name a backup or a node's data; the old blocks may have "+
 			"executed calls, so sign no settlement with --no-archive before you have marked those by your own records")
 	} else if err != nil {
-		return nil, refuse(err, mendArchive)
+		return refuse(err, mendArchive)
 	}
 	if joined := options.joined; !joined.IsZero() && options.Order == nil {
 		reader.Join(joined, joined.Height)
 	} else if !joined.IsZero() {
 		reader.Join(joined, joined.Height-1) // Its base is the block that the order makes.
 	}
-	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
-	// An order's validators have yet to take office, and it names those that it replaces.
-	if err == nil && !rebuilt.Current && options.Order == nil {
-		err = fmt.Errorf("it ends at block %d, before the validators that this machine knows took office or "+
-			"after they had left it", rebuilt.Height)
-	}
-	if errors.Is(err, offsite.ErrWhichGeneration) {
-		return nil, refuse(err, "bring the latest network file and keys; if a rehearsal or a faulty node has made the "+
-			"later generation, name the true one by giving "+inGeneration+"GENERATION in place of a directory")
-	} else if err != nil {
-		return nil, refuse(err, mendArchive)
-	}
-	const orAccept = "; only if that cannot be done, add --accept-loss"
-	if rebuilt.IsDamaged() && !options.AcceptLoss {
-		return nil, refuse(rebuilt.Doubt, mendArchive+orAccept)
-	}
-	if err := joinHistory(ctx, p, dir, reader, options); err != nil {
-		return nil, refuse(err, mendArchive+orAccept)
+	if rebuilt = earlier; !reader.Confirms(earlier) {
+		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+			return rebuilt, err
+		}
+		var next string
+		if rebuilt, next, err = readWhole(ctx, p, reader, dir, signed, options); err != nil {
+			return refuse(err, next)
+		}
 	}
 	if err := restoreSightings(ctx, p, cfg.History.Archive, dir); err != nil {
-		return nil, refuse(err, mendArchive)
+		return refuse(err, mendArchive)
 	}
 	if !rebuilt.Generation.IsZero() {
 		err = generation.Write(vfs.Default, dir, rebuilt.Generation)
 	}
 	if !cfg.History.OffSite {
-		return cmp.Or(rebuilt.Doubt, offsite.ErrNotOffSite), err
+		rebuilt.Doubt = cmp.Or(rebuilt.Doubt, offsite.ErrNotOffSite)
 	}
-	return rebuilt.Doubt, err
+	return rebuilt, err
+}
+
+// readWhole gives an empty directory the state and the history. With an error, it says what to do next.
+func readWhole(
+	ctx context.Context, p *process, reader *offsite.Reader, dir string, signed offsite.Signed, options Source,
+) (_ offsite.Rebuilt, next string, _ error) {
+	const mendOrAccept = mendArchive + "; only if that cannot be done, add --accept-loss"
+	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
+	switch {
+	case errors.Is(err, offsite.ErrWhichGeneration):
+		return rebuilt, "bring the latest network file and keys; if a rehearsal or a faulty node has made the later " +
+			"generation, name the true one by giving " + inGeneration + "GENERATION in place of a directory", err
+	case err != nil:
+		return rebuilt, mendArchive, err
+	// An order's validators have yet to take office, and it names those that it replaces.
+	case !rebuilt.Current && options.Order == nil:
+		return rebuilt, mendArchive, fmt.Errorf("it ends at block %d, before the validators that this machine knows "+
+			"took office or after they had left it", rebuilt.Height)
+	case rebuilt.IsDamaged() && !options.AcceptLoss:
+		return rebuilt, mendOrAccept, rebuilt.Doubt
+	}
+	return rebuilt, mendOrAccept, joinHistory(ctx, p, dir, reader, options)
 }
 
 // hasSpans reports whether the archive gives any old block of the ledger.

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -77,9 +78,11 @@ func ReadStored(
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(from)) }()
 		unsigned := func(uint64, route.Hash) bool { return false }
-		if s.Doubt, err = rebuild(ctx, p, from, unsigned, source); err != nil {
+		rebuilt, err := rebuild(ctx, p, from, unsigned, source, offsite.Rebuilt{})
+		if err != nil {
 			return err
 		}
+		s.Doubt = rebuilt.Doubt
 	}
 	defer func() { err = errors.Join(err, handDirBack(from)) }()
 	cfg := storedConfig(p)
