@@ -71,3 +71,29 @@ go test ./internal/gateway -run NONE -bench '(Batch|Stream|Outcomes)/100B' -benc
 ```
 
 The other small-payload rows use 40,000 calls (5,000 for lone look-ups, 300,000 for workers), the 256 KiB ones 1,000, and `status` 200.
+
+## Each feature through each interface
+
+`harness/interfaces` times calls, deals, long calls, look-ups, proofs, streams, listings and restores through gRPC, JSON and the Go client, with 100 and 200,000 bytes.
+`experiments/interfaces/compare.sh` runs it and the connectors' benchmarks in turns with another checkout. The release here is `56d5d291`.
+
+### A restore read everything twice
+
+A restore took 2 to 4 times as long as the release's. It [stops the old validators and reads again](stops.md#check-stop-read-again), and the second reading imported the checkpoint, replayed the blocks and checked every span anew.
+
+| Option | Why, or why not |
+|---|---|
+| Stop first | A refusal would leave a sound ledger stopped. |
+| Compare the listings before and after the stop | A validator may write over its copy of the last block with another result, under the same name. |
+| Go on from the first reading's store | Its last block has no attestation yet, and later checkpoints may have replaced the copies that follow. |
+| **Keep the first reading if the archive still ends with the same proved block, and has no object of a later one.** | Chosen. That holds whenever the validators are really gone. Otherwise all is read again, as before. |
+
+### The PostgreSQL connector
+
+It carried 543 calls/s each way against the release's 649 and 654, on four shared cores. The server took 31.8 s of CPU against 27.6 and 27.2. `pg_stat_statements` showed three causes, and with all three mended it took 27.9 s for 629 calls/s.
+
+| Cause | Of the time in Ferry's functions | Now |
+|---|---|---|
+| Each vote, verdict and outcome asked whether every service has checked for a restore. | 4% | A run of them asks once. |
+| Two SQL functions were planned again at each use. | 2% | They are PL/pgSQL, which keeps its plans. |
+| Each of a call's four transactions had the server read its control file, as in the release. | 5% | A copy checks the cluster when it enlists. |
