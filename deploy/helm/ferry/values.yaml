@@ -12,16 +12,31 @@ service:
   type: LoadBalancer
   annotations: {}
 
+# If your nodes have inner addresses, this is for their hosts, and for those of your gateways and consensus addresses.
+innerService:
+  type: ClusterIP
+  annotations: {}
+
+# Every pod dials out through this proxy. One with a password goes in a Secret instead, under the key `url`.
+proxy:
+  url: ""
+  secretName: ""
+  # What else is dialled directly, such as a bucket in the cluster. The pods' own hosts need not be listed.
+  except: []
+
 # No two nodes are put in one domain of this kind, if the cluster has enough. They never share a machine.
 spreadOver: topology.kubernetes.io/zone
 
-# Each role takes the same settings. `args` follow the chart's own, and `state` is a volume for all but a node's data.
+# Each role takes the same settings. `args`, `volumes` and `volumeMounts` follow the chart's own.
+# `state` is a volume for all but a node's data.
 ledger:
   # The bucket's credentials go in `env` or `envFrom`, or come with the service account.
   env: []
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 1, memory: 2Gi } }
   nodeSelector: {}
   tolerations: []
@@ -32,6 +47,8 @@ gateway:
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 500m, memory: 512Mi } }
   nodeSelector: {}
   tolerations: []
@@ -41,6 +58,8 @@ relay:
   envFrom: []
   serviceAccountName: ""
   args: []
+  volumes: []
+  volumeMounts: []
   resources: { requests: { cpu: 250m, memory: 256Mi } }
   nodeSelector: {}
   tolerations: []

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // ReadTimeout is how long a ledger has to answer before it counts as unreachable.
@@ -23,6 +24,9 @@ const ReadTimeout = 5 * time.Second
 
 // Inspector reads one network. It is safe for concurrent use, and keeps its connections until Close.
 type Inspector struct {
+	// LateAfter is the time after which a call is late, if it is set before the first read. It is at most LatestTarget.
+	LateAfter time.Duration
+
 	network *netfile.Network
 	// Both are by ledger.
 	admins map[string]*admin.Admin
@@ -34,7 +38,7 @@ var ErrNoAdminKey = errors.New("no admin key")
 
 // Open loads the admin keys that are in layout. Nothing is connected until it is first read.
 func Open(network *netfile.Network, layout netfile.Layout) (*Inspector, error) {
-	in := &Inspector{network, map[string]*admin.Admin{}, map[string][]probe{}}
+	in := &Inspector{network: network, admins: map[string]*admin.Admin{}, probes: map[string][]probe{}}
 	for _, l := range admin.Held(network, layout) {
 		client, err := admin.Dial(network, layout, l)
 		if err != nil {
@@ -50,10 +54,14 @@ func Open(network *netfile.Network, layout netfile.Layout) (*Inspector, error) {
 		ownGateway := p.Role == netfile.RoleGateway && in.admins[p.Ledger.Name] != nil
 		if p.Role == netfile.RoleLedger || ownGateway {
 			link, err := in.dial(p)
+			var outer *rpc.Client
+			if err == nil && p.Reach() != p.Address {
+				outer, err = rpc.NewClient(rpc.ClientConfig{Address: p.Address, Server: p.Key})
+			}
 			if err != nil {
 				return nil, err
 			}
-			in.probes[p.Ledger.Name] = append(in.probes[p.Ledger.Name], probe{p, link})
+			in.probes[p.Ledger.Name] = append(in.probes[p.Ledger.Name], probe{p, link, outer})
 		}
 	}
 	return in, nil
@@ -69,7 +77,9 @@ func (in *Inspector) Close() {
 	}
 	for _, probes := range in.probes {
 		for _, p := range probes {
-			p.link.Close()
+			if p.link.Close(); p.outer != nil {
+				p.outer.Close()
+			}
 		}
 	}
 }
