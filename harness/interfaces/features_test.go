@@ -38,7 +38,8 @@ func BenchmarkWrites(b *testing.B) {
 		payload := payloads(s)
 		for _, w := range ways {
 			each := func(feature string, callers, count int, step func(i int) error) {
-				d.time(b, path.Join(feature, s.name, w.name), count, func() error { return share(callers, count, step) })
+				name := path.Join(feature, s.name, w.name)
+				d.time(b, name, count, func() error { return share(callers, count, step) })
 			}
 			call := func(i int) error {
 				got, err := w.call(client.Call{From: "echo", To: "bank/echo", Key: d.key(), Payload: payload(i)})
@@ -53,7 +54,8 @@ func BenchmarkWrites(b *testing.B) {
 				return err
 			})
 			each("long", s.callers, s.calls/4, func(i int) error {
-				got, err := w.call(client.Call{From: "echo", To: "bank/desk", Key: d.key(), Payload: payload(i), Long: true})
+				long := client.Call{From: "echo", To: "bank/desk", Key: d.key(), Payload: payload(i), Long: true}
+				got, err := w.call(long)
 				return same(got, err, []byte("done"))
 			})
 		}
@@ -72,7 +74,7 @@ func (d *bed) deferAndComplete() {
 			}
 			return votes, nil
 		},
-		Commit: func(ctx context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
+		Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
 			for _, decision := range decisions {
 				if decision.Verdict == ferryv1.Verdict_VERDICT_PENDING {
 					req := &ferryv1.CompleteRequest{Pair: decision.Pair, Index: decision.Index, Text: "done"}

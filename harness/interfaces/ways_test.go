@@ -136,7 +136,8 @@ func (d *bed) bare(name string, encoding ferryv1.Encoding, protocol connecthttp.
 			return []byte(res.GetProof()), err
 		},
 		outcomes: func(each func(string, []byte) bool) error {
-			stream, err := port.Outcomes(d.Ctx, &ferryv1.OutcomesRequest{Services: []string{"echo"}, Encoding: encoding})
+			req := &ferryv1.OutcomesRequest{Services: []string{"echo"}, Encoding: encoding}
+			stream, err := port.Outcomes(d.Ctx, req)
 			if err != nil {
 				return err
 			}

@@ -101,8 +101,8 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 	return done.after(failure), err
 }
 
-// Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt, and
-// has no object of a later one. Rebuild would then give the same store. It reads only the last block's copies.
+// Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt,
+// and has no object of a later one. Rebuild would then give the same store. It reads only the last block's copies.
 func (r *Reader) Confirms(earlier Rebuilt) bool {
 	if earlier.Height == 0 || earlier.Doubt != nil || !r.joined.IsZero() || r.chooseLineage() != nil ||
 		r.lineage[0].generation != earlier.Generation {
