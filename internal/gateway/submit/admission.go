@@ -178,6 +178,8 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, now time.Time) (refusal 
 		return a.refusal(&a.ledger, limit)
 	}
 	call := request{service: t.service, timeout: cmp.Or(op.Timeout, txn.DefaultTimeout)}
+	// A receipt waits for a block about as long as a call does.
+	call.atHome = 2 * a.ledger.delay(now, a.limits)
 	for to := range op.Callees {
 		w := a.wayTo(to)
 		if limit := w.peer.refuses(call, now, a.limits); limit > 0 {

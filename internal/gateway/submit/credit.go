@@ -44,6 +44,8 @@ type flow struct {
 	lost time.Time
 	// behind says that its calls have been late and have not caught up, so its pace is all that it can do.
 	behind bool
+	// outrun is the wait of a queue that was stated while it passed more than usual, which no standstill explains.
+	outrun time.Duration
 	// jammed says that a long queue has been stated, so the most calls may be open. The flow was last far over that
 	// limit when swollen.
 	jammed  bool
@@ -153,7 +155,7 @@ func (f *flow) judge(now time.Time, limits Limits) {
 
 	queued, late := r.waiting > callsIn(limits.tolerated(), best), f.isLate(now, limits)
 	if !queued && !late {
-		if f.keptUp = now; r.waiting <= callsIn(shortWait, best) || f.pace.rate() > f.usual.rate() {
+		if f.keptUp = now; r.waiting <= callsIn(shortWait, best) && gap < limits.lateAfter() || f.pace.rate() > f.usual.rate() {
 			f.usual = f.pace
 		}
 	}
@@ -174,6 +176,9 @@ func (f *flow) judge(now time.Time, limits Limits) {
 		f.jammed, f.swollen, f.refused, f.ceiling = true, now, now, 2*f.open
 	}
 	f.behind = late && (stays || f.behind) || f.behind && (f.isHurried(now) || f.isFlooded(now))
+	if f.outrun = 0; min(f.pace.rate(), float64(r.passed)/span.Seconds()) > f.usual.rate() && r.waiting > fewCalls {
+		f.outrun = time.Duration(float64(r.waiting) / best * float64(time.Second))
+	}
 	f.queued = late || r.waiting > callsIn(shortWait, best)
 }
 
@@ -221,6 +226,15 @@ func (f *flow) isLate(now time.Time, limits Limits) bool {
 	return f.line.age(now) > max(f.trip, limits.saving())+limits.lateAfter()
 }
 
+// delay is by how much its recent calls have been later than saving allows.
+func (f *flow) delay(now time.Time, limits Limits) time.Duration {
+	delay := f.line.age(now)
+	if !f.isSilent(f.moved, now) {
+		delay = max(delay, f.took, f.line.longest)
+	}
+	return max(0, delay-limits.saving()-shortWait)
+}
+
 // isSilent says that the flow has for long been cut off or stalled, which is no overload.
 func (f *flow) isSilent(since, now time.Time) bool { return now.Sub(since) > silentStays*f.stay }
 
@@ -240,15 +254,16 @@ func (f *flow) limit(now time.Time) int {
 }
 
 // inTime returns the most calls that may be open if one more is to end well within a timeout, or zero for any number.
-func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
-	trip := max(f.trip, limits.saving())
+func (f *flow) inTime(call request, now time.Time, limits Limits) int {
+	timeout, trip := call.timeout, max(f.trip, limits.saving())
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
 	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
 	flooded := f.isFlooded(now)
 	// Otherwise the pace is only what was asked of the flow, until some calls have used half of their time. A shorter
 	// delay may be latency or a standstill, which fewer calls would not mend.
-	pressed := flooded || f.line.age(now) > min(max(trip+patience/2, timeout/2), trip+limits.longWait())
+	pressed := flooded || f.line.age(now)-call.atHome > min(max(trip+patience/2, timeout/2), trip+limits.longWait())
+	pressed = pressed || f.outrun > timeout*3/4
 	// Chance alone moves a few calls by much.
 	few := fewCalls
 	if flooded {
@@ -260,11 +275,11 @@ func (f *flow) inTime(timeout time.Duration, now time.Time, limits Limits) int {
 		if f.took < trip+shortWait/2 {
 			patience = max(patience, trip/2)
 		}
-		return max(leastLimit, few, f.pace.passing(trip+max(patience, shortWait)))
+		return max(leastLimit, few, f.pace.passing(trip+call.atHome+max(patience, shortWait)))
 	case f.grant.calls == 0, patient && f.isLate(now, limits):
 		return 0
 	}
-	return max(fewCalls, callsIn(trip+patience, f.grantedRate()))
+	return max(fewCalls, callsIn(trip+call.atHome+patience, f.grantedRate()))
 }
 
 // grantedRate is the calls a second for which a flow has credit while it keeps up.
@@ -276,7 +291,9 @@ func (f *flow) grantedRate() float64 {
 type request struct {
 	service *Usage
 	timeout time.Duration
-	lags    bool
+	// atHome is the part of a call's trip by which its own ledger delays it. That is outside its timeout.
+	atHome time.Duration
+	lags   bool
 }
 
 // refuses counts a call, and returns the limit that it is beyond, or zero.
@@ -286,7 +303,7 @@ func (f *flow) refuses(call request, now time.Time, limits Limits) (limit int) {
 		jam -= jam / 2
 	}
 	if call.timeout > 0 {
-		inTime = f.inTime(call.timeout, now, limits)
+		inTime = f.inTime(call, now, limits)
 	}
 	limit = lower(jam, inTime)
 	if !f.queued && jam == 0 && (limit == 0 || f.open < limit/2) {

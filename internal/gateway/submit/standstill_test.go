@@ -18,8 +18,11 @@ type sound struct {
 	random *rand.Rand
 	// room is the calls that the peer decides in a second, and spare what it has left of that.
 	room, spare float64
-	// sending have yet to be read by the gateway, and returning are receipts that no block of the source has.
-	sending, returning int
+	// sending have yet to be read by the gateway. returning has the times of the receipts that no block of the source
+	// has, which takes them and its calls late by home.
+	sending   int
+	returning []time.Time
+	home      time.Duration
 	// crowded is when the peer last left calls waiting, and busy what the source's next block will say of its time.
 	crowded time.Time
 	busy    time.Duration
@@ -49,29 +52,35 @@ func (s *sound) carry(span time.Duration, rate float64, still standstill) {
 }
 
 func (s *sound) decide() {
-	decided := 0
-	for s.spare = min(s.spare, 1) + s.room*fastBlock.Seconds(); len(s.sent) > 0 && s.hasArrived(s.sent[0]); decided++ {
+	for s.spare = min(s.spare, 1) + s.room*fastBlock.Seconds(); len(s.sent) > 0 && s.hasArrived(s.sent[0]); {
 		if s.spare < 1 {
 			s.crowded = s.now
 			break
 		}
 		s.slowest = max(s.slowest, s.now.Sub(s.sent[0].saved))
 		s.sent, s.spare = s.sent[1:], s.spare-1
+		s.returning = append(s.returning, s.now)
 	}
-	s.returning += decided
 }
 
 func (s *sound) save() {
-	block, own := &ledgerv1.Block{}, reading{passed: len(s.held)}
+	var saved, back int
+	for saved < len(s.held) && s.now.Sub(s.held[saved].admitted) >= s.home {
+		saved++
+	}
+	for back < len(s.returning) && s.now.Sub(s.returning[back]) >= s.home {
+		back++
+	}
+	block, own := &ledgerv1.Block{}, reading{passed: saved}
 	// A block that stood still says that it took all of that time.
-	utmost := throughput{float64(len(s.held)), s.busy.Seconds()}
-	own.slow = s.busy > time.Second && len(s.held) >= tellingSteps && s.ledger.open > utmost.passing(5*time.Second)
-	for _, call := range s.held {
+	utmost := throughput{float64(saved), s.busy.Seconds()}
+	own.slow = s.busy > time.Second && saved >= tellingSteps && s.ledger.open > utmost.passing(5*time.Second)
+	for _, call := range s.held[:saved] {
 		s.release(&call.ticket, &Reply{Code: event.Saved})
 		call.saved = s.now
 		s.sent = append(s.sent, call)
 	}
-	for range s.returning {
+	for range back {
 		outcome := event.Outcome{Place: event.Place{Peer: "bank"}}
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 	}
@@ -80,10 +89,10 @@ func (s *sound) save() {
 	if waits {
 		grant.Calls = 1 + uint64(s.room/10)
 	}
-	if s.returning > 0 {
+	if back > 0 {
 		block.Notices = event.AppendGrant(nil, "bank", grant)
 	}
-	q := event.Queue{Open: uint64(len(s.sent)), Passed: uint64(s.returning)}
+	q := event.Queue{Open: uint64(len(s.sent) + len(s.returning) - back), Passed: uint64(back)}
 	if q.Passed > 0 && q.Open+q.Passed >= leastLimit/2 {
 		if waits {
 			q.Waiting = q.Open
@@ -93,7 +102,7 @@ func (s *sound) save() {
 	if err := cmp.Or(s.observe(block, own, s.now), s.countOutcomes(block, s.now)); err != nil {
 		s.Fatal(err)
 	}
-	s.held, s.returning, s.busy = nil, 0, 0
+	s.held, s.returning, s.busy = s.held[saved:], s.returning[back:], 0
 }
 
 func TestAHostThatStandsStillForAFewSecondsHasNothingRefusedR30(t *testing.T) {
@@ -132,6 +141,25 @@ func TestAHostThatStandsStillForAFewSecondsHasNothingRefusedR30(t *testing.T) {
 		}
 		if runs > 0 {
 			t.Errorf("at %v calls a second, %d runs had calls refused: %v", rate, runs, refused)
+		}
+	}
+}
+
+// A timeout runs from the call's block until its verdict, and the gateway sees its own ledger's delay twice beside that.
+func TestASlowSourceDoesNotBlameItsPeerR30(t *testing.T) {
+	for _, rate := range []float64{30, 300} {
+		d := newDistant(t, 0)
+		s := &sound{model: d.model, random: d.random, room: 10000}
+		s.callee, s.way = "", time.Second
+		s.carry(10*time.Second, rate, standstill{})
+		for ; s.home < 6*time.Second; s.home += 2 * fastBlock {
+			s.carry(time.Second, 2*rate, standstill{})
+		}
+		for ; s.home > 0; s.home -= 2 * fastBlock {
+			s.carry(time.Second, 2*rate, standstill{})
+		}
+		if len(s.refused) > 0 {
+			t.Errorf("%v were refused, though none took over %v to its verdict", s.refused, s.slowest)
 		}
 	}
 }
