@@ -93,8 +93,8 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 	ownBytes, drains := d.size, r.drainsOutboxes()
 	b.takeBack(r, b.putInOutbox)
 	maxMessages, maxBytes := b.intakeOf(r, left)
-	maxBytes = min(maxBytes, ownBytes+b.outboxes.part())
-	for d.messages < maxMessages && d.size < maxBytes {
+	part, last := ownBytes+b.outboxes.part(), uint64(0)
+	for d.messages < maxMessages && d.size < min(maxBytes, part) && !b.wouldOvershoot(d.size+last, part) {
 		p := b.nextUnsealed(r, d.load)
 		if p == nil {
 			break
@@ -109,6 +109,7 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 		if p.outbox.len() > 0 {
 			b.pushUnsealed(p)
 		}
+		last = o.size()
 		b.noteSealed(&o)
 		b.emit(&o)
 		b.sealCancelOf(&o)

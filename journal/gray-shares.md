@@ -30,7 +30,15 @@ under 300 calls of 5 KB a second, on four cores that other tests were using too.
 The nodes answered again 1.3 s after their disks. The 18,000 calls that had gathered were through in 15 s, and from then on p99 was 0.5 to 0.8 s, as in calm. That is one run. `harness/disks` keeps a smaller one as a test.
 So a stall alone does not cause that collapse, which is still untraced. It followed a burst of large calls, so the [links between validators](pulling-links.md) are the likelier cause.
 
-## Not done: a returning hub's memory
+## A returning hub's memory
 
-A node keeps its last 16 blocks in memory, and a backlog leaves in full blocks. Sealing it at twice the rate that saved it would bound that, but an outage would then take as long again to drain. The right bound is on the bytes
-that the store keeps of recent blocks, which was not built.
+A backlog left in full blocks, five a second. A heap profile showed 644 of 672 MB in segments' bodies, which the store keeps until 2 s after their ack. So memory follows the bytes that are sealed in a second.
+
+| `healed-hub-loads-its-backlog-into-memory`, one run each | Memory to save 915 MiB | To drain it | A quiet pair's slowest call |
+|---|---|---|---|
+| A block's bytes in each block | 276 MiB | 958 MiB | 4.0 s |
+| A block's bytes in each second | 286 MiB | 544 MiB | 1.0 s |
+| **And a route stops before a large message would overshoot its part** | 284 MiB | 485 MiB | 1.2 s |
+
+The price is that a backlog shrinks by 32 MiB a second by default. A block's own calls are not counted, so no steady flow is limited.
+Sealing at twice the rate that saved it was not built: an outage would then take half as long again to drain. The expected-to-fail test had asked for that, and now asks for this bound.

@@ -1,8 +1,10 @@
 package golden_test
 
 import (
+	"strings"
 	"time"
 
+	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -16,6 +18,8 @@ var storiesSince = map[uint32]map[string]story{
 	6: {"renewals": {play: renewals}},
 	7: {
 		"modules": {play: modules},
+
+		"backlog in short blocks": {backlogInShortBlocks, func(t *registry.Terms) { t.IntakeMessages = 1 }},
 
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
@@ -70,4 +74,14 @@ func restatedTerms(w *world) {
 	w.change(w.b, registry.Change{SetPeer: &accepting})
 	w.change(w.a, registry.Change{SetPeer: &sending})
 	w.carry(1)
+}
+
+// The backlog's calls are over half of a block's part.
+func backlogInShortBlocks(w *world) {
+	w.do(w.a, w.calls("app", 0, many(strings.Repeat("x", 150<<10), 8)...)...)
+	peer := *w.a.View().Registry().Peer("b")
+	peer.Send = brokertest.Terms()
+	w.a.Env.Bytes, w.a.Env.Interval = 1<<20, 200*time.Millisecond
+	w.change(w.a, registry.Change{SetPeer: &peer})
+	w.carry(16)
 }
