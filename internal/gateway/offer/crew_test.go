@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -82,5 +85,27 @@ func TestOnlyAQuickPairThatIsAnsweredInPartsGetsLongRuns(t *testing.T) {
 		if got := d.length(o); got != c.want {
 			t.Errorf("%+v: runs grow to %d", c, got)
 		}
+	}
+}
+
+// An early ballot decides its call in the block that it arrives in, so no other stream sees that call wait.
+func TestARestartAwaitsNoVerdictOfAnotherCopysPairW5(t *testing.T) {
+	r := besideTheDead(t, 1, true)
+	other, known := caller{ledger: "bank", service: "other"}, r.known
+	verdict := event.Verdict{Place: event.Place{Peer: "bank", Pair: route.Pair{From: "other", To: "clerk"}, Index: 1}}
+	block := &ledgerv1.Block{Height: r.block + 1, Verdicts: verdict.AppendTo(nil)}
+	if err := r.note(block); err != nil {
+		t.Fatal(err)
+	}
+	awaited := func(o *offered) uint64 {
+		o.height = block.Height
+		run := r.runOf(o, r.pairOf(o), []*ferryv1.WaitingCall{{Index: o.decided + 1}})
+		return run.Height - run.SpareBlocks
+	}
+	if height := awaited(r.waiting); height != known {
+		t.Errorf("a run of its own pair waits for the verdicts up to block %d, and not %d", height, known)
+	}
+	if height := awaited(r.pair(other, 1, 2, block.Height+1)); height != block.Height {
+		t.Errorf("a run of the other pair waits for the verdicts up to block %d, and not %d", height, block.Height)
 	}
 }

@@ -349,18 +349,25 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		if verdict.Reason == contract.Pending {
 			verdict.Reason = contract.Executed // Both take a vote, and end no round.
 		}
-		voted, o := verdict.Reason <= contract.Refused, s.pairs[callerAt(verdict.Place)]
+		from := callerAt(verdict.Place)
+		voted, o := verdict.Reason <= contract.Refused, s.pairs[from]
 		if s.unsure = true; !voted {
 			s.unservedAt = block.Height
 		}
-		if from := callerAt(verdict.Place); voted && s.crew != nil {
+		if voted && s.crew != nil {
 			s.crew.hear(s.crew.holderOf(from, from.lot()), block.Height)
 		}
 		if o == nil {
-			if s.incoming.after(callerAt(verdict.Place), verdict.Index); voted {
-				s.known = max(s.known, block.Height)
+			s.incoming.after(from, verdict.Index)
+			if !voted {
+				return nil
 			}
-			return nil
+			if s.crew == nil {
+				s.known = max(s.known, block.Height)
+				return nil
+			}
+			// Another copy's early ballot has decided it. No other pair's restart need wait for that verdict.
+			o = s.pair(from, verdict.Index-1, verdict.Index, block.Height)
 		}
 		o.decidedAt = max(o.decidedAt, block.Height)
 		if voted && o.answered < verdict.Index && verdict.Index <= o.sent {
