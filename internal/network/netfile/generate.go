@@ -55,6 +55,8 @@ type LedgerPlan struct {
 	Chain map[string]string
 	// Outer, if set, has the address to publish for each node. That on its host is then its inner one.
 	Outer []string
+	// Fronted says that fronts have those addresses.
+	Fronted bool
 	// Attach, if set, completes an attached ledger that has its nodes. newAddress gives one on a node's host.
 	Attach func(network string, l *Ledger, newAddress func(node int) string) error
 }
@@ -89,7 +91,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 			err = cmp.Or(ledgerPlan.Attach(plan.Name, &ledger, newAddress), hosts.err)
 		}
 		if err == nil && ledgerPlan.Outer != nil {
-			err = ledger.publishAt(ledgerPlan.Outer)
+			err = ledger.publishAt(ledgerPlan.Outer, ledgerPlan.Fronted)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s: %w", ledgerPlan.Name, err)

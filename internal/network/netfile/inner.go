@@ -22,6 +22,8 @@ import (
 type Inner struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
+	// Front, if set, is where the node dials the front that has its published address.
+	Front string `toml:"front,omitempty"`
 }
 
 type innerFile struct {
@@ -66,6 +68,9 @@ func (c *checker) inner(n *Network, entries []Inner) {
 		at := fmt.Sprintf("nodes[%d].", i)
 		c.name(at+"name", "node", entry.Name)
 		c.address(at+"address", entry.Address)
+		if entry.Front != "" {
+			c.address(at+"front", entry.Front)
+		}
 		if entry.Name != "" && !slices.ContainsFunc(n.Ledgers, func(l Ledger) bool {
 			return l.Node(entry.Name) != nil || member.Owns(l.Name, entry.Name) && l.Gateway(entry.Name) == nil
 		}) {
@@ -108,13 +113,16 @@ func WriteInner(path string, l *Ledger) error {
 }
 
 // publishAt makes the addresses of a new ledger's nodes their inner ones.
-func (l *Ledger) publishAt(outer []string) error {
+func (l *Ledger) publishAt(outer []string, fronted bool) error {
 	if len(outer) != len(l.Nodes) {
 		return fmt.Errorf("it has %d nodes and %d outer addresses: give one for each", len(l.Nodes), len(outer))
 	}
 	for i := range l.Nodes {
 		node := &l.Nodes[i]
 		node.Inner, node.Address = Inner{Name: node.Name, Address: node.Address}, outer[i]
+		if fronted {
+			node.Inner.Front = outer[i]
+		}
 	}
 	return nil
 }

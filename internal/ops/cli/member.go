@@ -144,11 +144,15 @@ func (a *app) memberAssembleCommand() *cobra.Command {
 			if err := network.Create(path); err != nil {
 				return hint.Next(err, "have the members that clash change their files")
 			}
+			if err := network.LoadInner(path); err != nil {
+				return err
+			}
 			return Print(cmd, map[string]any{
 				"network": path, "ledgers": len(network.Ledgers), "relays": len(network.Relays),
 			}, func(w io.Writer) {
 				fmt.Fprintf(w, "Wrote %s: %s and %s.\n\nStart your part of it:\tferry up%s\n", path,
 					count(len(network.Ledgers), "ledger"), count(len(network.Relays), "relay"), a.pathFlags())
+				printPlaces(w, network)
 			})
 		},
 	}

@@ -21,12 +21,17 @@ func (f *memberFlags) register(cmd *cobra.Command) {
 		"make a CometBFT ledger on --hosts with no bucket for its --archive, though a lost site then loses saved calls")
 	cmd.Flags().StringSliceVar(&f.ledger.Outer, "outer", nil,
 		"the `HOST:PORT,...` at which other members reach each node, if not on --hosts")
+	cmd.Flags().BoolVar(&f.ledger.Fronted, "front", false,
+		"fronts have the --outer addresses, and the nodes dial out to them")
 }
 
 // checkOuter refuses outer addresses that are not well written, or that have no inner ones to go with.
 func (f *memberFlags) checkOuter() error {
 	if f.ledger.Outer != nil && len(f.plan.Hosts) == 0 {
 		return errors.New("--outer needs --hosts, where your own machines reach the nodes")
+	}
+	if f.ledger.Fronted && f.ledger.Outer == nil {
+		return errors.New("--front needs --outer, with a HOST:PORT of a front for each node")
 	}
 	for _, address := range f.ledger.Outer {
 		if err := netfile.CheckAddress(address); err != nil {

@@ -99,6 +99,7 @@ unless you trust that one to name the rest. To edit your terms or services first
 				fmt.Fprintf(w, "Left out, on that node's word that they are gone for good: %s.\n\n",
 					strings.Join(gone, ", "))
 			}
+			printPlaces(w, network)
 			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
 				approveLine(l, own))
 		})

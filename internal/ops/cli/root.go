@@ -108,6 +108,7 @@ func (a *app) root() *cobra.Command {
 		a.ledgerCommand(),
 		a.gatewayCommand(),
 		a.relayCommand(),
+		a.frontCommand(),
 		a.connectCommand(),
 		a.kubernetesCommand(),
 		a.callCommand(),

@@ -18,7 +18,7 @@ func closedAddress(l *Ledger, node Down) Finding {
 		Kind: ClosedAddress, Subject: node.Name, From: l.Name,
 		Problem: fmt.Sprintf("it serves at its inner address, but not at %s, where other members dial it: %q",
 			node.Address, node.Cause),
-		Next: "check what passes that address on to the node, and that this machine may dial it; " +
+		Next: "check the front or balancer that has that address, and that this machine may dial it; " +
 			"see docs/operate/firewalls.md",
 	}
 }

@@ -79,7 +79,7 @@ func portsOf(p netfile.Process) []Port {
 		return []Port{port("listen", addressOf(p.Address, walled))}
 	}
 	main := port("listen", addressOf(p.Reach(), p.Reach() != p.Address))
-	if p.Reach() != p.Address {
+	if p.Reach() != p.Address && p.Inner.Front == "" {
 		main.Addresses = append(main.Addresses, addressOf(p.Address, false))
 	}
 	return []Port{main, port("consensus-listen", addressOf(p.Ledger.Nodes[p.Index].ConsensusAddress, walled))}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/fronting"
 	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
@@ -23,6 +24,13 @@ func (p *process) listenAt(ctx context.Context, place netfile.Process) (net.List
 	if p.Listen == "" && listen.OnlyLocal(ctx, address) {
 		p.Logger.Warn("no other machine can connect, since this one has its name for a loopback address: "+
 			"mend /etc/hosts, or give --listen", "name", address, "listening", first.Addr().String())
+	}
+	if front := place.Inner.Front; front != "" {
+		callers, err := fronting.Listen(front, p.PrivateKey, p.Logger)
+		if err != nil {
+			return nil, errors.Join(err, first.Close())
+		}
+		return listen.Join(first, rpcserver.Adopt(callers, fronting.MostIdle)), nil
 	}
 	if p.Listen != "" || address == place.Address {
 		return first, nil

@@ -18,12 +18,17 @@ const maxIdle = 8192
 
 // Limit returns a listener that keeps at most so many of a listener's connections, each a *Conn.
 func Limit(tcp net.Listener, connections int) net.Listener {
-	return &listener{Listener: tcp, limit: connections}
+	return LimitIdle(tcp, connections, maxIdle)
+}
+
+// LimitIdle is Limit with another bound on those that are idle.
+func LimitIdle(tcp net.Listener, connections, idle int) net.Listener {
+	return &listener{Listener: tcp, limit: connections, mostIdle: idle}
 }
 
 type listener struct {
 	net.Listener
-	limit int
+	limit, mostIdle int
 
 	mu   sync.Mutex
 	open int
@@ -65,7 +70,7 @@ func (l *listener) add(conn *Conn) (surplus *Conn) {
 	defer l.mu.Unlock()
 	conn.place = l.idle.PushBack(conn)
 	l.open++
-	if l.open > l.limit || l.idle.Len() > maxIdle {
+	if l.open > l.limit || l.idle.Len() > l.mostIdle {
 		surplus = l.idle.Front().Value.(*Conn)
 		surplus.forget()
 	}

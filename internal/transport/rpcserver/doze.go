@@ -102,7 +102,7 @@ func (c *dozingConn) doze(length time.Duration) {
 // cut when it next sends or pings.
 func (c *dozingConn) stopProbing() {
 	if c != nil {
-		_ = c.slot.Conn.(*net.TCPConn).SetKeepAlive(false) // a failure costs only packets
+		_ = c.slot.Conn.(interface{ SetKeepAlive(bool) error }).SetKeepAlive(false) // a failure costs only packets
 	}
 }
 

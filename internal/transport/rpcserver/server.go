@@ -65,14 +65,19 @@ type ServerConfig struct {
 
 // Listen opens a listener whose connections are bounded, and notice a cut network.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
-	config.SetMultipathTCP(false) // its sockets do not take the user timeout
-	listener, err := listen.All(ctx, config, address)
+	listener, err := listen.All(ctx, socket.ListenConfig(), address)
 	if err != nil {
 		return nil, err
 	}
-	return socketListener{listen.Limit(listener, min(maxConnections, listen.Descriptors()/2))}, nil
+	return socketListener{listen.Limit(listener, mostConnections())}, nil
 }
+
+// Adopt is Listen for sockets that come in another way, of which so many may be idle.
+func Adopt(listener net.Listener, idle int) net.Listener {
+	return socketListener{listen.LimitIdle(listener, mostConnections(), idle)}
+}
+
+func mostConnections() int { return min(maxConnections, listen.Descriptors()/2) }
 
 type socketListener struct{ net.Listener }
 
