@@ -30,16 +30,16 @@ func (l *load) run(ctx context.Context, stopped *atomic.Bool) {
 	for !stopped.Load() && ctx.Err() == nil {
 		key := fmt.Sprint("k", l.sent.Add(1))
 		var outcome struct {
-			Index         int
-			Stage, Result string
+			Index                  int
+			Stage, Verdict, Result string
 		}
-		for ; outcome.Stage != "executed" && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for ; outcome.Stage != "settled" && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			said, _ := l.from.Command(ctx, "call", l.from.name+"/echo", l.to.name+"/echo", key, "--key", key,
 				"--timeout", "1h", "--wait", "5s", "--json").Output()
 			_ = json.Unmarshal(said, &outcome) // A failure has no stage.
 		}
-		if outcome.Result != key && ctx.Err() == nil {
-			l.from.Errorf("%s has the result %q", key, outcome.Result)
+		if (outcome.Verdict != "executed" || outcome.Result != key) && ctx.Err() == nil {
+			l.from.Errorf("%s has ended as %+v", key, outcome)
 		}
 		l.mu.Lock()
 		l.indexes = append(l.indexes, outcome.Index)
@@ -77,7 +77,7 @@ func TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront(t *testing.T)
 
 	// The port is the smallest member, and the bank has two nodes and a relay. Both join as the manual says.
 	port, bank := w.newSite("port"), w.newSite("bank")
-	places, approvals := []string{"front"}, map[*site][]string{}
+	places, approvals := []string{"front"}, map[*site]string{}
 	for s, shape := range map[*site]string{
 		port: "--validators 1 --relays 0 --outer H:7000", bank: "--relays 1 --validators 2 --outer H:7001,H:7002",
 	} {
@@ -94,13 +94,15 @@ func TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront(t *testing.T)
 		for _, place := range regexp.MustCompile(`ferry front (\S+)`).FindAllStringSubmatch(said, -1) {
 			places = append(places, w.host+place[1])
 		}
-		approvals[s] = strings.Fields(regexp.MustCompile(`member approve .*`).FindString(said))
+		approvals[s] = regexp.MustCompile(`member approve .*`).FindString(said)
 		s.start()
 	}
 	run(w.Operator, "front", places...)
+	for _, approval := range approvals {
+		w.Succeeds(approval)
+	}
 	for s, other := range map[*site]*site{port: bank, bank: port} {
-		w.Succeeds(strings.Join(approvals[s], " "))
-		other.Succeeds(strings.Join(approvals[s], " "))
+		other.Succeeds(approvals[s])
 		for _, node := range s.Network().Ledger(s.name).Nodes {
 			if _, at, _ := strings.Cut(node.Inner.Address, ":"); listens(s.outer + ":" + at) {
 				t.Fatalf("%s takes connections", node.Name)
