@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ func (l *load) check() {
 		}
 	}
 	var next struct{ Index int }
-	l.from.Decode(l.from.OK("call", l.from.name+"/echo", l.to.name+"/echo", "--json"), &next)
+	l.from.Decode(l.from.OK("call", l.from.name+"/echo", l.to.name+"/echo", "--wait", "1m", "--json"), &next)
 	if next.Index != int(l.sent.Load())+1 {
 		l.from.Errorf("after %d keys from %s, a call has the index %d", l.sent.Load(), l.from.name, next.Index)
 	}
@@ -173,6 +174,17 @@ func TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront(t *testing.T)
 
 	stopped.Store(true)
 	running.Wait()
+
+	t.Log("the smallest member loses its machine, and comes back from its kit and its bucket")
+	kit := filepath.Join(w.TempDir(), "port.tar")
+	port.OK("kit", kit)
+	for _, p := range port.Group.Processes() {
+		p.Kill()
+	}
+	w.Must(os.RemoveAll(port.Layout.Dir))
+	w.shell(fmt.Sprintf("mkdir %[1]s; tar -xf %[2]s -C %[1]s", port.Layout.Dir, kit))
+	port.OK("restore", "port")
+	port.start()
 	for _, l := range loads {
 		l.check()
 	}

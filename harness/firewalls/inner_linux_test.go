@@ -43,6 +43,8 @@ func TestAMembersOwnProcessesUseItsInnerAddressesAndOthersItsOuter(t *testing.T)
 		edited = strings.Replace(edited, node.Inner.Address, fmt.Sprintf("%s:%d", port.inner, 1000+i), 1)
 	}
 	w.Must(os.WriteFile(path, []byte(edited), 0o600))
+	// Only a node that serves at its new inner address has this finding.
+	port.Eventually("doctor", "not at "+port.outer+":443", "not at "+port.outer+":444")
 	port.Eventually("call port/echo bank/echo --key third", "executed")
 	port.Expect("validate", 0, "(inside, "+port.inner+":1001)")
 	w.Must(os.WriteFile(path, []byte(strings.Replace(edited, "node1", "nod1", 1)), 0o600))

@@ -28,13 +28,18 @@ var usual = netfile.In("")
 
 func recordsOf(layout netfile.Layout) string { return filepath.Dir(layout.AnchorFile("")) }
 
-// New begins a kit with the public files, which every machine needs.
+// New begins a kit with the files that hold no key, which every machine needs.
 func New(layout netfile.Layout) (Kit, error) {
 	network, err := os.ReadFile(layout.File)
 	if err != nil {
 		return nil, err
 	}
 	k := Kit{usual.File: network}
+	if inner, err := os.ReadFile(netfile.InnerFile(layout.File)); err == nil {
+		k[netfile.InnerFile(usual.File)] = inner
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return k, k.add(recordsOf(layout), recordsOf(usual), "*.record", "*.anchor", "removed")
 }
 
