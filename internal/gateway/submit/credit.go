@@ -155,7 +155,8 @@ func (f *flow) judge(now time.Time, limits Limits) {
 
 	queued, late := r.waiting > callsIn(limits.tolerated(), best), f.isLate(now, limits)
 	if !queued && !late {
-		if f.keptUp = now; r.waiting <= callsIn(shortWait, best) && gap < limits.lateAfter() || f.pace.rate() > f.usual.rate() {
+		prompt := r.waiting <= callsIn(shortWait, best) && gap < limits.lateAfter()
+		if f.keptUp = now; prompt || f.pace.rate() > f.usual.rate() {
 			f.usual = f.pace
 		}
 	}

@@ -145,7 +145,7 @@ func TestAHostThatStandsStillForAFewSecondsHasNothingRefusedR30(t *testing.T) {
 	}
 }
 
-// A timeout runs from the call's block until its verdict, and the gateway sees its own ledger's delay twice beside that.
+// A timeout runs from the call's block until its verdict, and a trip has the source's delay twice beside that.
 func TestASlowSourceDoesNotBlameItsPeerR30(t *testing.T) {
 	for _, rate := range []float64{30, 300} {
 		d := newDistant(t, 0)
