@@ -36,6 +36,8 @@ type ballot struct {
 	lastCut time.Time
 	// lastTook is how long after it was expected that block was decided.
 	lastTook time.Duration
+	// lastWait is how long the ballot before this one waited to be opened.
+	lastWait time.Duration
 	// reseated is when a node with no seat last looked for a key.
 	reseated time.Time
 
@@ -85,7 +87,7 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		offers: map[int32]*offer{}, gathered: map[Hash]error{}, skipped: map[Address]bool{},
 	}
 	if last := n.ballot; last != nil {
-		b.lastTook = last.overdue(now)
+		b.lastTook, b.lastWait = last.overdue(now), max(0, last.opened.Sub(last.begun))
 	}
 	if !next.LastStamp.IsZero() {
 		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)

@@ -84,3 +84,16 @@ func TestOnlyAnOwnVoteOfTheBallotIsCounted(t *testing.T) {
 		t.Errorf("it holds %v", votes)
 	}
 }
+
+func TestPartsOutlastAWaitForTheLastBlockOnlyWhileValidatorsWouldTakeTheirStamp(t *testing.T) {
+	n := nodeAfter("0 settled 12 parts, unattested", "2000 attested")
+	if !n.KeepsParts(oldestParts) || n.KeepsParts(oldestParts+ms) {
+		t.Error("they do not last for oldestParts")
+	}
+	if stamp := origin.Add(1700 * ms); n.CutOf(stamp, true) != origin.Add(2000*ms) || n.CutOf(stamp, false) != stamp {
+		t.Error("their block does not count as cut when the wait ended")
+	}
+	if fastest := (Pacer{}); !fastest.timely(oldestParts+2*clockSlack, 0) {
+		t.Error("a validator whose clock is ahead would refuse them")
+	}
+}

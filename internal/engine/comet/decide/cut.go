@@ -15,27 +15,41 @@ const (
 	partSlowdown = 4
 	// lastLook is when the least part would be sent.
 	lastLook = partTravel + partSlowdown*leastPartWork
+	// oldestParts is the most by which a wait for the last block's attestation may age the stamp of a block's parts.
+	// Validators accept over twice that.
+	oldestParts = maxStampLead / 2
 )
 
-// cutAhead looks at the mempool each time that the wait for the slot has halved, and sends a part if what has
+// likelyCut is the slot, unless the last block's attestation is awaited, and will come later if it takes as long as the
+// one before. With off-site blocks that is most of a busy ledger's time. See journal/where-the-time-goes.md.
+func (b *ballot) likelyCut() time.Time {
+	if b.opened.IsZero() {
+		return later(b.slot, b.begun.Add(b.lastWait))
+	}
+	return b.slot
+}
+
+// cutAhead looks at the mempool each time that the wait for the cut has halved, and sends a part if what has
 // arrived could not wait for the next look.
 func (n *Node) cutAhead() {
-	b, left := n.ballot, n.ballot.slot.Sub(n.facts.Now)
+	b, left := n.ballot, n.ballot.likelyCut().Sub(n.facts.Now)
 	mayCut := b.Parts && n.proposer(n.round()) == n.self && !n.facts.Trial.Failed && left >= partTravel
-	if !mayCut || !n.due(b.slot.Add(-n.cfg.Interval/2)) || !n.due(b.nextLook) {
+	lead := max(n.cfg.Interval, min(b.lastWait, oldestParts)) / 2
+	if !mayCut || !n.due(b.likelyCut().Add(-lead)) || !n.due(b.nextLook) {
 		return
 	}
 	b.nextLook = n.facts.Now.Add(left / 2)
 	n.wakeBy(b.nextLook)
-	n.do(CutPart{Stamp: n.plan.Cut, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
+	stamp := n.plan.Cut.Add(max(0, n.facts.Now.Sub(b.slot)))
+	n.do(CutPart{Stamp: stamp, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
 }
 
 // FoundWork answers a CutPart that made no part. If next to nothing waits, the next look is the last.
 func (n *Node) FoundWork(waiting time.Duration) {
 	if b := n.ballot; waiting < leastPartWork/partSlowdown {
-		b.nextLook = later(b.nextLook, b.slot.Add(-lastLook))
-		if n.facts.Now.After(b.slot.Add(-2 * lastLook)) {
-			b.nextLook = b.slot
+		cut := b.likelyCut()
+		if b.nextLook = later(b.nextLook, cut.Add(-lastLook)); n.facts.Now.After(cut.Add(-2 * lastLook)) {
+			b.nextLook = cut
 		}
 		n.wakeBy(n.facts.Now)
 	}
@@ -43,7 +57,17 @@ func (n *Node) FoundWork(waiting time.Duration) {
 
 // KeepsParts reports whether a Cut goes on from the parts that were sent, whose stamp is so old.
 func (n *Node) KeepsParts(age time.Duration) bool {
-	return age <= min(n.cfg.Interval/4, clockSlack) && !n.facts.Trial.Failed
+	overdue := min(age, n.facts.Now.Sub(n.ballot.opened))
+	return overdue <= min(n.cfg.Interval/4, clockSlack) && age <= oldestParts && !n.facts.Trial.Failed
+}
+
+// CutOf is when the ballot's block was cut, given the moment of its stamp. One with parts may have waited for the last
+// block's attestation since then.
+func (n *Node) CutOf(stamped time.Time, parted bool) time.Time {
+	if !parted {
+		return stamped
+	}
+	return stamped.Add(min(max(0, n.ballot.opened.Sub(stamped)), oldestParts))
 }
 
 // Wants says that the machine awaits a block to propose.

@@ -186,8 +186,12 @@ func (n *Node) follow() {
 		n.do(Copy{})
 		return
 	}
-	if !b.opened.IsZero() && !f.Decided && f.Unlifted == "" {
+	switch {
+	case f.Decided || f.Unlifted != "":
+	case !b.opened.IsZero():
 		n.steer()
+	case n.signing && !b.BeginsEpoch:
+		n.cutAhead()
 	}
 	n.repair()
 	n.askAhead()

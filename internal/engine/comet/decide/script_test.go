@@ -190,6 +190,8 @@ func (s *script) tell(w words) {
 		f.LacksParent = true
 	case "unattested":
 		f.Attested, f.Unattested, n.ballot.opened = f.Height-1, f.Now, time.Time{}
+	case "attested":
+		f.Attested = f.Height
 	case "unlifted":
 		f.Unlifted = "unlifted"
 	case "unstored":
