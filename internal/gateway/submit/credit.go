@@ -40,6 +40,8 @@ type flow struct {
 	// earlier is the calls that were open at the last period's end, and passes those that the last periods passed.
 	earlier int
 	passes  [3]int
+	// stated is when a period last ended with a queue that its holder had stated.
+	stated time.Time
 	// lost is when the stretch last lost calls that then had to be sent again.
 	lost time.Time
 	// behind says that its calls have been late and have not caught up, so its pace is all that it can do.
@@ -180,7 +182,9 @@ func (f *flow) judge(now time.Time, limits Limits) {
 	if f.outrun = 0; min(f.pace.rate(), float64(r.passed)/span.Seconds()) > f.usual.rate() && r.waiting > fewCalls {
 		f.outrun = time.Duration(float64(r.waiting) / best * float64(time.Second))
 	}
-	f.queued = late || r.waiting > callsIn(shortWait, best)
+	if f.queued = late; r.waiting > callsIn(shortWait, best) {
+		f.queued, f.stated = true, now
+	}
 }
 
 // learnTrip follows the period's slowest call down at once, and up only while no queue can be the cause.
@@ -259,16 +263,20 @@ func (f *flow) inTime(call request, now time.Time, limits Limits) int {
 	timeout, trip := call.timeout, max(f.trip, limits.saving())
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
-	// In a flood a much longer queue would serve no more calls, and its slowest would expire.
 	flooded := f.isFlooded(now)
-	// Otherwise the pace is only what was asked of the flow, until some calls have used half of their time. A shorter
+	// Outside a flood the pace is only what was asked of the flow, until some calls have used half of their time. A shorter
 	// delay may be latency or a standstill, which fewer calls would not mend.
 	pressed := flooded || f.line.age(now)-call.atHome > min(max(trip+patience/2, timeout/2), trip+limits.longWait())
 	pressed = pressed || f.outrun > timeout*3/4
 	// Chance alone moves a few calls by much.
 	few := fewCalls
 	if flooded {
-		patience, few = max(patience/3, timeout/4-trip), min(few, f.pace.passing(timeout*3/4))
+		few = min(few, f.pace.passing(timeout*3/4))
+	}
+	// A much longer queue would serve no more of a flood, and its slowest calls would expire. But a limit that is
+	// shorter than a latency would keep a flow flooded.
+	if flooded && now.Sub(f.stated) < f.stay {
+		patience = max(patience/3, timeout/4-trip)
 	}
 	switch {
 	case f.behind && !f.isSilent(f.heard, now) && pressed:

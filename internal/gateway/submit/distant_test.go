@@ -96,3 +96,24 @@ func TestALatencyIsNoQueueR30(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitEndsOnceCallsTakeUnderHalfOfTheirTimeoutR30(t *testing.T) {
+	for _, rate := range []float64{10, 30, 100} {
+		limited, refused := 0, 0
+		for seed := range uint64(10) {
+			d := newDistant(t, seed)
+			d.carry(10*time.Second, rate, 600*time.Millisecond)
+			for way := time.Second; way <= 7*time.Second; way += time.Second / 2 {
+				d.carry(time.Second, 2*rate, way)
+			}
+			d.carry(10*time.Second, 2*rate, 3*time.Second)
+			limited += d.refused["busy"]
+			d.reset()
+			d.carry(30*time.Second, 2*rate, 3*time.Second)
+			refused += d.refused["busy"]
+		}
+		if limited == 0 || refused > 0 {
+			t.Errorf("at %v calls a second, %d were refused while they were late, and %d after", rate, limited, refused)
+		}
+	}
+}
