@@ -12,6 +12,8 @@ Once a query has waited too long, those that would end in half of that time now 
 | CometBFT, runs of 400 ms, a round trip of 400 ms | 41 | 8 | 94 |
 | CometBFT, runs of 250 ms, nearby | 103 | 287 | 272 |
 
-**Cost:** under overload a query may be passed by later ones after about a second, and then fails. A gateway that is over 1.6 s away would still get its answers too late.
+That still left a gateway over 1.6 s away with its answers too late. So the youngest query now goes first during that time, which needs no word of the distance. The table is from before that.
 
-`TestALongQueueOfQueriesLeavesTimeToReachADistantGateway` was seen to fail without the fix.
+**Cost:** under overload a query may be passed by later ones, and then fails.
+
+`TestALongQueueOfQueriesLeavesTimeToReachADistantGateway` and `TestALongQueueOfQueriesLeavesTimeForARoundTripOfTwoSeconds` were seen to fail without their fixes.

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // Each asker asks again as soon as it has its answer, so it is ready before those that were woken.
@@ -112,6 +110,7 @@ func TestALongQueueOfQueriesLeavesTimeToReachADistantGateway(t *testing.T) {
 }
 
 func TestALongQueueOfQueriesLeavesTimeForARoundTripOfTwoSeconds(t *testing.T) {
-	openbug.Shows(t, "An overloaded service answers a very distant gateway's queries too late",
-		overloadQueries(t, 2*time.Second))
+	if err := overloadQueries(t, 2*time.Second); err != nil {
+		t.Error(err)
+	}
 }

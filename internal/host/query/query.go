@@ -198,7 +198,7 @@ func (q *Runner) enter(ctx context.Context, service string, id queryID) error {
 }
 
 // admit puts last those whose answers would come too late. In a long queue, every run would otherwise be in vain.
-// The next oldest has no time to spare for a distant gateway or a slower run, so then younger ones go first.
+// The next oldest has no time to spare for a distant gateway or a slower run, so then the youngest go first.
 func (lane *queryLane) admit(service string) {
 	now := time.Now()
 	late := now.Add(lane.took - queryWanted)
@@ -206,7 +206,9 @@ func (lane *queryLane) admit(service string) {
 		lane.crowdedUntil = now.Add(queryWanted)
 	}
 	if now.Before(lane.crowdedUntil) {
-		lane.admitSince(service, late.Add(queryWanted/2))
+		slices.Reverse(lane.waiting)
+		lane.admitSince(service, late)
+		slices.Reverse(lane.waiting)
 	}
 	lane.admitSince(service, late)
 	lane.admitSince(service, time.Time{})
