@@ -120,3 +120,35 @@ The hubs whose bucket's host had 3 or 4% stolen took 22 to 27 ms a MB beyond a s
 
 **The stolen time cannot be separated out.** A call rests on about 13 hosts, and for 79% of calls one of them had over 40% stolen. The 0.4% of calls whose hosts all had under 20% took 797 ms at the median and 1,731 at p99.9.
 Hardly any of those were sent at the cut-off, so they do not show what a full hub would do on sound hosts.
+
+## A shorter turn for a hub
+
+A hub's turn is a chain: execute, vote, copy, read the gate, sign, and only then cut again. Of a large block's time the copy was about 55%, and executing and voting 28%.
+
+| Option | Verdict |
+|---|---|
+| **Run the next block's [parts](block-life.md#when-to-send-a-part) during the copy** | Chosen. Parts were sent only between the last block's attestation and the slot, which on a busy ledger is no time at all. The proposer now times them for when that attestation came last time. No message is new, and nothing is voted on sooner. |
+| Decide the next block during the copy | Not built. It would hide only the votes too, about 15 ms. A node that returns with an empty disk reasons from how far votes can be past the last attestation, so that is a change to safety. |
+| Upload the transactions once, beside each validator's record and writes | Not built. By the scenario's sizes a hub's uploads would fall by about two fifths. But [a lone copy must be enough to run its block again](bugs/restore-drops-a-block-with-one-copy.md), so the rest would wait for that upload. That is a third request in turn, which loses wherever the bucket's link is wide. |
+| Let only a quorum upload, and the rest if it is late | Not built. It saves two uploads of seven, but waits for the slowest of five, and leaves no spare copy. |
+| Give a node more threads | A wrong guess. I thought that stolen time kept hubs' nodes under the load at which they leave one thread, but they were at twice that. |
+| Store the last block sooner | A wrong guess. With parts I expected the next signature to wait for it, and that wait was 0 at the median and 3 ms on average. |
+| Seal a copy faster | Not built. Abridging and sealing are 4 ms a MB, and the SHA-256 in that is part of the stored format. |
+
+The price is a block's time. Its first part fixes that, so it may be up to 500 ms before the cut, where it was 50. A call's timeout counts from it. If the wait turns out longer still, the parts are dropped and run again.
+
+`busy-hub` is one such hub on 32 cores. `experiments/members/narrow-bucket.patch` holds its bucket to 200 MB/s, which is about what the trial's took. These are `73e2bc45` and `3c6aa1d8` in turns, with seeds 6500 to 6502, and under 5 s stolen in each run.
+No call was missed, and no promise broken.
+
+| ms | Before | With parts during the copy |
+|---|---|---|
+| 7 MB/s: median | 604, 601, 600 | 601, 600, 601 |
+| 14 MB/s: median | 985, 951, 844 | 726, 694, 700 |
+| p99.9 | 1,615, 1,574, 1,434 | 1,143, 1,060, 1,057 |
+| Cut to decided | 57, 52, 43 | 16, 15, 14 |
+| The ledgers' CPU a call, µs | 1,042, 987, 912 | 1,016, 951, 964 |
+| 18 MB/s: median | 2,436, 2,106, 1,886 | 1,397, 1,198, 1,255 |
+| p99.9 | 5,288, 4,273, 3,979 | 2,582, 2,046, 2,344 |
+| The ledgers' CPU a call, µs | 853, 788, 733 | 893, 800, 814 |
+
+The copy is now nine tenths of that hub's turn. Two further runs of four validators at 7 MB/s crashed, emptied and paused one, and twice crashed all. They broke no promise.

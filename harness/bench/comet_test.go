@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"tidewater.example/ferry/harness/testbed"
 )
 
 // Promises 1 to 3, R11 and R14 on CometBFT, with calls both ways between it and a simulated ledger.
@@ -49,5 +51,9 @@ hot = [ { name = "gate", from = "port/0", to = "port/1", rps_each = 20 } ]`), 0o
 	r := m.report("bench", path)
 	if r.LatencyMS.P50 < 3*200 || r.Disk.Uploaded < 5000 || r.Disk.Requests == 0 {
 		t.Errorf("calls took %+v ms, and the disk's figures are %+v", r.LatencyMS, r.Disk)
+	}
+	attesting, copying := r.Where.Phases[1], r.Where.Nodes[testbed.Copying]
+	if !(attesting.CallsMS.P50 >= 200 && copying.P50 >= 200) {
+		t.Errorf("the report misses the bucket's time in %+v or in %+v", attesting, copying)
 	}
 }
