@@ -264,8 +264,8 @@ func (f *flow) inTime(call request, now time.Time, limits Limits) int {
 	patience := max(timeout-trip, 0) / 2
 	patient := patience >= longPatience
 	flooded := f.isFlooded(now)
-	// Outside a flood the pace is only what was asked of the flow, until some calls have used half of their time. A shorter
-	// delay may be latency or a standstill, which fewer calls would not mend.
+	// Outside a flood the pace is only what was asked of the flow, until some calls have used half of their time. A
+	// shorter delay may be latency or a standstill, which fewer calls would not mend.
 	pressed := flooded || f.line.age(now)-call.atHome > min(max(trip+patience/2, timeout/2), trip+limits.longWait())
 	pressed = pressed || f.outrun > timeout*3/4
 	// Chance alone moves a few calls by much.
