@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestANodeThatDoesNotServeTellsOnlyASiblingItsArchive(t *testing.T) {
 	}
 	f.Start()
 	f.Host.SetServing(false)
-	for want, key := range map[string][]byte{place: sibling, "": f.world.Gateway} {
+	for want, key := range map[string]ed25519.PrivateKey{place: sibling, "": f.world.Gateway} {
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: f.Node.Address, Server: f.Node.Key, Key: key})
 		f.must(err)
 		answer, err := memberv1connect.NewMemberServiceClient(link.Client).Exchange(f.ctx,

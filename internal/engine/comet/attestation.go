@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -50,6 +52,8 @@ type unattested struct {
 	reason string
 	// own is this node's signature as a message, once it is made.
 	own []byte
+	// stopSigning is set once that is asked for.
+	stopSigning func()
 	// barred says that this node has signed another block at this height.
 	barred bool
 	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
@@ -69,15 +73,61 @@ func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
 
 func (u *unattested) height() int64 { return int64(u.header.Height) }
 
-// sign adds this node's signature if it has a key of the root. The block must be durable, and in the watermark.
-func (u *unattested) sign(keys *validatorKeys) {
+// seat returns the key with which this node is to sign the block now, or nil, and its position in the root.
+func (u *unattested) seat(keys *validatorKeys) (crypto.Signer, int) {
 	for position, public := range quorum.Validators(u.root.Data) {
-		if key := keys.find(public); key != nil && u.own == nil && !u.barred && !u.withheld {
-			signature := u.header.Sign(u.root, key)
-			u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
-			u.own = append(append(u.own, u.header.Commitment[:]...), signature...)
-			u.agree(position, signature)
+		if key := keys.find(public); key != nil && u.stopSigning == nil && !u.barred && !u.withheld {
+			return key, position
 		}
+	}
+	return nil, 0
+}
+
+func (u *unattested) takeOwn(position int, signature []byte) {
+	u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
+	u.own = append(append(u.own, u.header.Commitment[:]...), signature...)
+	u.agree(position, signature)
+}
+
+// leave ends any wait for this node's signature.
+func (u *unattested) leave() {
+	if u.stopSigning != nil {
+		u.stopSigning()
+	}
+}
+
+// sign adds this node's signature if it has a key of the root. The block must be durable, and in the watermark. It does
+// nothing while the node has a gate to close. An outside key's signature comes later, and is then sent.
+func (n *node) sign(block *unattested) {
+	key, position := block.seat(n.keys)
+	if key == nil || n.offSite.leaving != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, block.stopSigning = context.WithCancel(n.ctx)
+	header, root, settings := block.header, block.root, n.cfg.settings()
+	n.withKey(ctx, key, func() func() {
+		signature, err := header.SignWith(ctx, root, key, fmt.Sprintf("blocks %x", settings[:16]))
+		if err != nil {
+			return func() {}
+		}
+		return func() {
+			if block.takeOwn(position, signature); isOutside(key) && n.ballot != nil {
+				n.sendOwn(block)
+			}
+		}
+	})
+}
+
+func (n *node) signAndSend(block *unattested) {
+	n.sign(block)
+	n.sendOwn(block)
+}
+
+func (n *node) sendOwn(block *unattested) {
+	if block.own != nil {
+		n.courier.Count(signatureParcel(block.height(), block.own))
+		n.dispatch(signatureParcel(block.height(), block.own))
 	}
 }
 

@@ -44,9 +44,12 @@ func TestOnlyItsOwnTrueVoteSilencesASigner(t *testing.T) {
 	}
 	for _, forged := range []bool{true, false} {
 		n := &node{ballot: &ballot{height: 10}, shared: shared{
-			keys: &validatorKeys{keys: c.keys}, disk: &disk{lastSigned: emptyDisk()}, chain: &chain{epoch: c.Epoch},
+			keys: newValidatorKeys(""), disk: &disk{lastSigned: emptyDisk()}, chain: &chain{epoch: c.Epoch},
 			core: decide.New(decide.Config{Pacer: decide.Pacer{Interval: time.Second}}),
 		}}
+		for _, key := range c.keys {
+			n.keys.add(key)
+		}
 		n.core.Begin(time.Now(), time.Now(), decide.Ballot{Height: 10, Turns: c.Turns})
 		shown := firstVote(t, c, emptyDisk())
 		if forged {

@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"context"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -28,13 +30,15 @@ func (x *execution) list(events route.Hash, seed route.Seed) {
 
 // testimony is what this node, as a proposer, has yet to say of the spans from before the catalog began.
 func (b *ballot) testimony() []byte {
-	key, opinions := b.seatKey.Load(), b.host.History().Opinions()
-	if key == nil || len(opinions) == 0 || b.chain.rules < catalog.Rules {
+	key, opinions := b.seatedKey(), b.host.History().Opinions()
+	if key == nil || len(opinions) == 0 || b.isMute() || b.chain.rules < catalog.Rules {
 		return nil
 	}
 	state := b.disk.store.Tip()
 	defer state.Release()
-	return hearingAfter(b.last).Testify(state, opinions, *key)
+	ctx, cancel := context.WithTimeout(b.ctx, lateSignature)
+	defer cancel()
+	return hearingAfter(b.last).Testify(ctx, state, opinions, key)
 }
 
 // View lends the state after the last decided block, which may be shown before the store has it. It is safe for any

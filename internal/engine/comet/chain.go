@@ -76,6 +76,9 @@ func rotates(record *ledgerv1.Block) bool {
 // load resumes from whatever the store holds.
 func (c *chain) load() (err error) {
 	store, root := c.disk.store, c.cfg.Genesis.Root
+	for _, block := range c.unattested {
+		block.leave()
+	}
 	c.last, c.unattested, c.backlog = nil, nil, 0
 	if store.Height() == 0 {
 		c.epoch = bft.NewEpoch(c.cfg.settings(), root)
@@ -199,6 +202,7 @@ func (c *chain) publish() error {
 	for len(c.unattested) > 0 && c.unattested[0].attestation != nil {
 		block := c.unattested[0]
 		c.unattested, block.record.Attestation = c.unattested[1:], block.attestation
+		block.leave()
 		if err := c.mark(block); err != nil {
 			return err
 		}

@@ -43,6 +43,7 @@ func (n *node) drive() (err error) {
 		case output := <-outputs:
 			err = n.hearMachine(output)
 		case <-arrived:
+		case <-n.signerChanged:
 		case <-timer.C:
 		case <-n.disk.store.Failed():
 			return n.disk.store.Err()
@@ -135,7 +136,7 @@ func (n *node) facts() decide.Facts {
 	facts := decide.Facts{
 		Now: time.Now(), Height: n.chain.height(), Attested: n.chain.attested(), Unstored: n.disk.store.owedSince,
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
-		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(),
+		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(), Mute: n.isMute(),
 	}
 	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped)
 	if len(n.chain.unattested) > 0 {

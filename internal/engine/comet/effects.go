@@ -62,9 +62,7 @@ func (n *node) perform(effect any) error {
 	case decide.Halt:
 		n.stopMachine()
 	case decide.Repeat:
-		for _, vote := range n.seating.signer.LastVotes(b.height) {
-			n.cast(vote)
-		}
+		n.repeatVotes()
 	case decide.Pass:
 		return n.disk.lastSigned.Pass(e.UpTo)
 	case decide.GiveVotes:

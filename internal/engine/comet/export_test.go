@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -96,7 +97,11 @@ type Forger struct {
 func NewForger(cfg *Config) Forger {
 	keys := newValidatorKeys(cfg.ValidatorKeys)
 	must(0, keys.refresh())
-	return Forger{council{bft.NewEpoch(cfg.settings(), cfg.Genesis.Root), keys.keys}, keys.addresses()[0]}
+	held := map[address]ed25519.PrivateKey{}
+	for at, key := range keys.keys {
+		held[at] = key.(ed25519.PrivateKey)
+	}
+	return Forger{council{bft.NewEpoch(cfg.settings(), cfg.Genesis.Root), held}, keys.addresses()[0]}
 }
 
 // Turn is the validator's place in the order of proposers.

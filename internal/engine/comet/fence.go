@@ -55,13 +55,6 @@ func (n *node) followStart() error {
 	return nil
 }
 
-// sign does nothing while the node has a gate to close.
-func (n *node) sign(block *unattested) {
-	if n.offSite.leaving == nil {
-		block.sign(n.keys)
-	}
-}
-
 // whenStopped adds the next step.
 func whenStopped(err error) error {
 	if !errors.Is(err, offsite.ErrStopped) {

@@ -24,8 +24,23 @@ func (n *node) runMachine(view *decide.Outlook) (err error) {
 	if !b.beginsEpoch {
 		cfg.Parent = n.disk.recent.decision(b.height - 1).Block
 	}
+	if isOutside(n.seatedKey()) {
+		n.repeatVotes() // The last machine may have been stopped while it waited for a vote that it had recorded.
+	}
 	n.machine, err = bft.Start(n.ctx, cfg)
 	return err
+}
+
+func (n *node) repeatVotes() {
+	b, signer := n.ballot, n.seating.signer
+	n.withKey(b.ctx, n.seatedKey(), func() func() {
+		votes := signer.LastVotes(b.ctx, b.height)
+		return func() {
+			for _, vote := range votes {
+				n.cast(vote)
+			}
+		}
+	})
 }
 
 func (n *node) lastSync() time.Duration {

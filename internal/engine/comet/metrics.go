@@ -8,7 +8,7 @@ import (
 // metrics say whether a node is taking part, and which stage of a block is slow.
 type metrics struct {
 	height, voted, answering, peers   prometheus.Gauge
-	validators, signers, gap          prometheus.Gauge
+	validators, signers, gap, mute    prometheus.Gauge
 	decided, published, execute, held prometheus.Histogram
 	skipped, lostRounds, doubleSigned prometheus.Counter
 }
@@ -35,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		validators: gauge("ferry_comet_validators", "Validators in the present set."),
 		signers: gauge("ferry_comet_signing_validators",
 			"Those of them that are signing, as far as this node can see."),
+		mute: gauge("ferry_comet_signer_failing", "1 while the signer that keeps this validator's key fails."),
 		gap: gauge("ferry_comet_block_gap_seconds",
 			"The time that this node leaves between a busy ledger's blocks: over block_ms while cores are short."),
 		decided: seconds("ferry_comet_decide_seconds",

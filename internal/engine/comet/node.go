@@ -2,7 +2,7 @@ package comet
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,6 +21,7 @@ import (
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/live"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -37,7 +38,7 @@ type shared struct {
 	// injector is nil unless the node allows faults.
 	injector *fault.Injector
 	// seatKey is the key of the node's seat, or nil.
-	seatKey atomic.Pointer[ed25519.PrivateKey]
+	seatKey atomic.Pointer[crypto.Signer]
 	// places is a copy of the driver's list of peers.
 	places atomic.Pointer[[]*peer]
 	// events are run by the driver, and the rest belongs to it.
@@ -75,6 +76,8 @@ type node struct {
 	offSite   offSite
 	greetings greetings
 	plan      plan
+	// signerChanged is raised when an outside key begins or ceases to fail.
+	signerChanged wake.Signal
 	// wanted is as in decide.Facts.
 	wanted int64
 
@@ -93,14 +96,16 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	n := &node{ctx: ctx, stopSearch: func() {}, shared: shared{
+	n := &node{ctx: ctx, stopSearch: func() {}, signerChanged: wake.NewSignal(), shared: shared{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(),
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared
 	n.plan.clock, n.plan.pacer = n.clock, decide.Pacer{Interval: cfg.Interval}
 	n.clock.setSkew(cfg.skew)
-	if err := n.keys.refresh(); err != nil {
+	if err := n.openKeys(); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("read the validator keys: %w", err)
 	}
 	if err := n.openAnchor(); err != nil {

@@ -224,10 +224,3 @@ func (n *node) signSecured(block *unattested) error {
 	n.signAndSend(block)
 	return nil
 }
-
-func (n *node) signAndSend(block *unattested) {
-	if n.sign(block); block.own != nil {
-		n.courier.Count(signatureParcel(block.height(), block.own))
-		n.dispatch(signatureParcel(block.height(), block.own))
-	}
-}

@@ -1,7 +1,7 @@
 package comet
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -105,7 +105,7 @@ func (n *node) unseated() (tips []hindsight.Tip) {
 }
 
 // KeysIn returns those of a directory's validator keys that can be read.
-func KeysIn(dir string) []ed25519.PrivateKey {
+func KeysIn(dir string) []crypto.Signer {
 	held := newValidatorKeys(dir)
 	_ = held.refresh() // The seating logs what cannot be read.
 	return slices.Collect(maps.Values(held.keys))

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (s *seating) seat() {
 	e := s.chain.epoch
 	holds := func(a address) bool { return s.keys.keys[a] != nil }
 	wasSpare := s.signer == nil && !slices.ContainsFunc(e.Turns, holds)
-	if err := s.keys.refresh(); err != nil && time.Since(s.warnedAt) > time.Second {
+	if err := s.keys.refresh(); err != nil && !errors.Is(err, errUnproved) && time.Since(s.warnedAt) > time.Second {
 		s.warnedAt = time.Now()
 		s.cfg.Logger.Warn("cannot read every validator key", "error", err)
 	}
@@ -84,6 +85,11 @@ func (s *shared) followSeats() {
 
 // show keeps the metrics and the host's report of the validators up to date.
 func (s *seating) show() {
+	if s.isMute() {
+		s.metrics.mute.Set(1)
+	} else {
+		s.metrics.mute.Set(0)
+	}
 	total, signing, idle := s.core.Health()
 	sameCounts := s.shown != nil && s.shown.Total == uint64(total) && s.shown.Signing == uint64(signing)
 	if sameCounts && slices.Equal(s.shown.IdleNodes, idle) && slices.Equal(s.shown.DoubleSigners, s.doubleSigners) {

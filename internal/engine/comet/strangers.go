@@ -50,8 +50,7 @@ func (n *node) isKin(peer identity.PublicKey) bool {
 }
 
 func (n *node) introduce() []byte {
-	held := newValidatorKeys(n.cfg.ValidatorKeys)
-	_ = held.refresh() // The seating logs what cannot be read.
+	held := n.keys.readAfresh()
 	reach := max(n.disk.store.Signed(), n.disk.found.Marked)
 	said := introduction{
 		n.cfg.generation, reach, held.prove(n.cfg.Key), n.cfg.keptOrder(), n.proveLast(),

@@ -1,6 +1,8 @@
 package comet
 
 import (
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -20,35 +23,63 @@ import (
 // validatorKeys is the validator keys that a node has found in its directory since it started.
 type validatorKeys struct {
 	dir  string
-	keys map[address]ed25519.PrivateKey
+	keys map[address]crypto.Signer
 	read map[string]bool
+	// outside is nil for a reader that is no running node. It then takes a signer's keys untried.
+	outside *outsideKeys
 	// proofs is what prove last gave.
 	proofs [][]byte
 }
 
 func newValidatorKeys(dir string) *validatorKeys {
-	return &validatorKeys{dir: dir, keys: map[address]ed25519.PrivateKey{}, read: map[string]bool{}}
+	return &validatorKeys{dir: dir, keys: map[address]crypto.Signer{}, read: map[string]bool{}}
 }
 
-// refresh reads the files that are new. With an error it still keeps those that it could read.
-func (k *validatorKeys) refresh() error {
+// refresh reads the files that are new, and waits for no signer. With an error it still keeps those that it could read.
+func (k *validatorKeys) refresh() error { return errors.Join(k.readNew(ended)...) }
+
+var ended = func() context.Context {
+	ctx, end := context.WithCancel(context.Background())
+	end()
+	return ctx
+}()
+
+// readNew waits until ctx ends for the signer of a key that is yet to be tried.
+func (k *validatorKeys) readNew(ctx context.Context) (failures []error) {
 	entries, err := os.ReadDir(k.dir)
+	if err != nil {
+		failures = append(failures, err)
+	}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != ".key" || k.read[entry.Name()] {
 			continue
 		}
-		key, keyErr := identity.LoadKey(filepath.Join(k.dir, entry.Name()))
-		if keyErr != nil {
-			err = errors.Join(err, keyErr)
+		path := filepath.Join(k.dir, entry.Name())
+		key, err := signer.Load(path)
+		if outside, is := key.(*signer.Key); is && k.outside != nil {
+			key, err = k.outside.proved(ctx, path, outside)
+		}
+		if err != nil {
+			failures = append(failures, err)
 			continue
 		}
 		k.add(key)
 		k.read[entry.Name()] = true
 	}
-	return err
+	return failures
 }
 
-func (k *validatorKeys) add(key ed25519.PrivateKey) {
+// readAfresh is safe for any goroutine. The seating logs what cannot be read.
+func (k *validatorKeys) readAfresh() *validatorKeys {
+	ctx, cancel := context.WithTimeout(context.Background(), lateSignature)
+	defer cancel()
+	held := newValidatorKeys(k.dir)
+	held.outside = k.outside
+	held.readNew(ctx)
+	return held
+}
+
+func (k *validatorKeys) add(key crypto.Signer) {
 	k.keys[bft.AddressOf(key.Public().(ed25519.PublicKey))] = key
 }
 
@@ -57,7 +88,11 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 	if len(k.proofs) != len(k.keys) {
 		k.proofs = nil
 		for _, key := range k.keys {
-			k.proofs = append(k.proofs, identity.ProvePossession(key, identity.Public(own)))
+			if outside, is := key.(*outsideKey); is {
+				k.proofs = append(k.proofs, *outside.proof.Load())
+			} else {
+				k.proofs = append(k.proofs, identity.ProvePossession(key.(ed25519.PrivateKey), identity.Public(own)))
+			}
 		}
 	}
 	return k.proofs
@@ -66,11 +101,9 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 // heldValidators proves that a node has the key with which it signs, and those that it can now read in its directory.
 // After its own proofs come those that the other nodes have given it.
 func (s *shared) heldValidators() (*memberv1.ValidatorsResponse, error) {
-	c := s.cfg
-	held := newValidatorKeys(c.ValidatorKeys)
-	_ = held.refresh() // The seating logs what cannot be read.
-	if key := s.seatKey.Load(); key != nil {
-		held.add(*key)
+	c, held := s.cfg, s.keys.readAfresh()
+	if key := s.seatedKey(); key != nil {
+		held.add(key)
 	}
 	response := &memberv1.ValidatorsResponse{
 		Proofs: append(held.prove(c.Key), c.keptProofs()...), ConsensusAddress: c.self().ConsensusAddress,
@@ -81,7 +114,7 @@ func (s *shared) heldValidators() (*memberv1.ValidatorsResponse, error) {
 	return response, nil
 }
 
-func (k *validatorKeys) find(public ed25519.PublicKey) ed25519.PrivateKey {
+func (k *validatorKeys) find(public ed25519.PublicKey) crypto.Signer {
 	return k.keys[bft.AddressOf(public)]
 }
 

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
@@ -63,11 +64,19 @@ func (r *Reseating) IsCarriedOut(in Generation, strangers []Stranger) bool {
 }
 
 // Sign adds a signature.
-func (r *Reseating) Sign(key ed25519.PrivateKey) {
+func (r *Reseating) Sign(key ed25519.PrivateKey) { _ = r.SignWith(key) }
+
+// SignWith is Sign with a key that may fail.
+func (r *Reseating) SignWith(key crypto.Signer) error {
+	signed, err := key.Sign(nil, r.signedBytes(), crypto.Hash(0))
+	if err != nil {
+		return err
+	}
 	if r.Signatures == nil {
 		r.Signatures = map[identity.PublicKey][]byte{}
 	}
-	r.Signatures[identity.Public(key)] = ed25519.Sign(key, r.signedBytes())
+	r.Signatures[identity.Public(key)] = signed
+	return nil
 }
 
 // SignedBy reports whether a key has signed the order as it is.

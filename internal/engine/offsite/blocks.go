@@ -2,7 +2,7 @@ package offsite
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,8 +68,8 @@ func (f folder) blockName(tag string, height uint64) string {
 	return fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tag)
 }
 
-func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
-	name, content, err := f.encodeBlock(key, b)
+func (f folder) putBlock(ctx context.Context, key crypto.Signer, b Block) error {
+	name, content, err := f.encodeBlock(ctx, key, b)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) e
 }
 
 // encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes.
-func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ [][]byte, _ error) {
+func (f folder) encodeBlock(ctx context.Context, key crypto.Signer, b Block) (name string, _ [][]byte, _ error) {
 	record, err := proto.Marshal(b.Record)
 	if err != nil {
 		return "", nil, err
@@ -90,7 +90,10 @@ func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ [][
 		tag := protowire.AppendTag(nil, field, protowire.BytesType)
 		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
 	}
-	head := f.vouch(key, blockDomain, event.CommitmentOf(b.Record))
+	head, err := f.vouch(ctx, key, blockDomain, event.CommitmentOf(b.Record))
+	if err != nil {
+		return "", nil, err
+	}
 	head = codec.AppendUints(head, uint64(len(record)+sizeOf(decided)))
 	content := slices.Concat([][]byte{head, record}, decided, b.Writes)
 	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {

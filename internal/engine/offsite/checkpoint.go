@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -73,7 +73,7 @@ func (c *checkpoint) digest() route.Hash {
 // putCheckpoint writes the chunks that the archive lacks, and then a manifest: a voucher, the record with its length,
 // the state's size and the keys. So a validator vouches only for chunks that it has written or read there.
 func (f folder) putCheckpoint(
-	ctx context.Context, key ed25519.PrivateKey, record *ledgerv1.Block, state *store.Export,
+	ctx context.Context, key crypto.Signer, record *ledgerv1.Block, state *store.Export,
 ) error {
 	c, leaf := &checkpoint{folder: f, record: record}, catalog.Leaf(record)
 	puts, putting := errgroup.WithContext(ctx)
@@ -98,7 +98,11 @@ func (f folder) putCheckpoint(
 	if err := cmp.Or(puts.Wait(), ctx.Err(), err); err != nil {
 		return err
 	}
-	manifest := c.appendList(codec.AppendBytes(f.vouch(key, checkpointDomain, c.digest()), encoded))
+	voucher, err := f.vouch(ctx, key, checkpointDomain, c.digest())
+	if err != nil {
+		return err
+	}
+	manifest := c.appendList(codec.AppendBytes(voucher, encoded))
 	return f.Put(ctx, f.name("c%012d.%s.%s", record.GetHeight(), f.Readers(), tagOf(key)), manifest)
 }
 

@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
 
@@ -13,7 +14,7 @@ func forgeStop(h *history, all []*validator) (halts error) {
 		h.must(v.sign(1, 0))
 	}
 	faulty := all[0]
-	h.must(folder{faulty.Site, h.generation}.stop(h.Context(), faulty.seat.Key, "a lie"))
+	h.must(folder{faulty.Site, h.generation}.stop(h.Context(), faulty.seat.Key.(ed25519.PrivateKey), "a lie"))
 	h.want("the faulty validator's own block", faulty.sign(2, 0), ErrStopped)
 	for _, v := range all[1:] {
 		halts = errors.Join(halts, v.sign(2, 0), v.restart(*v.Site).sign(3, 0))

@@ -3,7 +3,7 @@ package offsite
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -58,7 +59,7 @@ type verdict struct {
 
 // Fence says that the ledger is fenced, and in which seat the node is now. A spare's has no key.
 func (k *Keeper) Fence(seat Seat) {
-	if before := k.fence.seat.Swap(&seat); before == nil || !before.Key.Equal(seat.Key) {
+	if before := k.fence.seat.Swap(&seat); before == nil || !identity.IsSame(before.Key, seat.Key) {
 		wake.Raise(k.fence.changed)
 	}
 }
@@ -115,7 +116,7 @@ func (k *Keeper) probe(ctx context.Context) error {
 
 // putFenced returns nil if the validator may sign the block. The gate is read only once the copy has landed, so a stop
 // that it lacks was written after that copy, and whoever wrote it will read the block.
-func (k *Keeper) putFenced(ctx context.Context, key ed25519.PrivateKey, b Block) error {
+func (k *Keeper) putFenced(ctx context.Context, key crypto.Signer, b Block) error {
 	height := b.Record.GetHeight()
 	for last := k.fence.begun.Load(); last < height; last = k.fence.begun.Load() {
 		k.fence.begun.CompareAndSwap(last, height)
@@ -165,8 +166,8 @@ func (k *Keeper) finishDeparture(ctx context.Context) {
 
 // createBlock writes over nothing but a copy of the same block. Its note may lack the attestation of the one before,
 // and a node that had the wrong program has left another result.
-func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
-	name, content, err := f.encodeBlock(key, b)
+func (f folder) createBlock(ctx context.Context, key crypto.Signer, b Block) error {
+	name, content, err := f.encodeBlock(ctx, key, b)
 	if err != nil {
 		return err
 	}
@@ -184,7 +185,7 @@ func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block
 }
 
 // checkGate asks for the height once it has the gate, since the node may have gone on meanwhile.
-func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height func() uint64) (gate, error) {
+func (k *Keeper) checkGate(ctx context.Context, key crypto.Signer, height func() uint64) (gate, error) {
 	g, _, err := k.getGate(ctx, k.gatesPrefix()+tagOf(key))
 	switch {
 	case archive.IsLoss(err):
@@ -201,7 +202,7 @@ func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height f
 
 // enter opens a validator's gate if the node has never done so in this archive and generation. It then looks for a stop
 // of the whole generation, which may have been written before there was that gate.
-func (k *Keeper) enter(ctx context.Context, key ed25519.PrivateKey) error {
+func (k *Keeper) enter(ctx context.Context, key crypto.Signer) error {
 	if stop := k.fence.stop.Load(); stop != nil {
 		return stop
 	}
@@ -245,7 +246,7 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 }
 
 // markStarted lets a validator's later starts go by this archive alone.
-func (k *Keeper) markStarted(ctx context.Context, key ed25519.PrivateKey) error {
+func (k *Keeper) markStarted(ctx context.Context, key crypto.Signer) error {
 	return k.changeGate(ctx, k.gatesPrefix()+tagOf(key), func(g *gate, lost error) error {
 		g.Location, g.Started = k.location(), true
 		return lost

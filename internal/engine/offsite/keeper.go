@@ -3,6 +3,7 @@ package offsite
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -38,7 +40,7 @@ const (
 // Seat is a validator's place in the set that attests a block.
 type Seat struct {
 	Root route.TrustRoot
-	Key  ed25519.PrivateKey
+	Key  crypto.Signer
 }
 
 func (s Seat) position() int {
@@ -141,6 +143,11 @@ func NewKeeper(config Config) *Keeper {
 // Secure returns true once the archive has this validator's copy of a block, and its gate is open if the block is
 // fenced. It returns false if the context ends first.
 func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
+	return k.secure(ctx, seat, b, nil)
+}
+
+// secure gives up at an error that matches hopeless.
+func (k *Keeper) secure(ctx context.Context, seat Seat, b Block, hopeless error) bool {
 	began, height := time.Now(), b.Record.GetHeight()
 	var failure atomic.Pointer[error]
 	done := make(chan struct{})
@@ -171,6 +178,8 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		if err == nil {
 			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
 			return true
+		} else if errors.Is(err, hopeless) {
+			return false
 		} else if failure.Store(&err); ctx.Err() == nil {
 			k.warn("cannot copy a block to the archive", err)
 		}
@@ -256,7 +265,10 @@ func (k *Keeper) Run(ctx context.Context) {
 		for ctx.Err() == nil {
 			select {
 			case next := <-k.queue:
-				k.Secure(ctx, next.Seat, next.Block)
+				// A signer destroys a key once it is retired.
+				if !k.secure(ctx, next.Seat, next.Block, signer.ErrUnknown) && ctx.Err() == nil {
+					k.schedule.distrustUpTo(next.Record.GetHeight())
+				}
 				k.queuedBytes.Add(-int64(next.size()))
 			case <-ctx.Done():
 			}

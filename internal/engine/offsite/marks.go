@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -44,9 +45,12 @@ func (s *Site) owner() string {
 }
 
 // putMark writes a voucher, the time and the next Location.
-func (s *Site) putMark(ctx context.Context, key ed25519.PrivateKey, m mark) error {
+func (s *Site) putMark(ctx context.Context, key crypto.Signer, m mark) error {
 	said := codec.AppendBytes(codec.AppendUints(nil, m.timeMs), m.movedTo)
-	voucher := folder{Site: s}.vouch(key, markDomain, sha256.Sum256(said))
+	voucher, err := folder{Site: s}.vouch(ctx, key, markDomain, sha256.Sum256(said))
+	if err != nil {
+		return err
+	}
 	return s.Put(ctx, s.marksPrefix()+tagOf(key), append(voucher, said...))
 }
 

@@ -49,6 +49,7 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 const (
@@ -121,9 +122,10 @@ func (f folder) signedBytes(domain string, digest route.Hash) []byte {
 	return append(signed, digest[:]...)
 }
 
-func (f folder) vouch(key ed25519.PrivateKey, domain string, digest route.Hash) []byte {
+func (f folder) vouch(ctx context.Context, key crypto.Signer, domain string, digest route.Hash) ([]byte, error) {
 	public := identity.Public(key)
-	return append(public[:], ed25519.Sign(key, f.signedBytes(domain, digest))...)
+	signed, err := signature.By(ctx, key, f.signedBytes(domain, digest))
+	return append(public[:], signed...), err
 }
 
 func readVoucher(r *codec.Reader) voucher { return voucher{r.Hash(), r.Take(ed25519.SignatureSize)} }
@@ -132,7 +134,7 @@ func (f folder) isSigned(v voucher, domain string, digest route.Hash) bool {
 	return ed25519.Verify(v.validator[:], f.signedBytes(domain, digest), v.signature)
 }
 
-func tagOf(key ed25519.PrivateKey) string { return publicTag(key.Public()) }
+func tagOf(key crypto.Signer) string { return publicTag(key.Public()) }
 
 func publicTag(key crypto.PublicKey) string { return fmt.Sprintf("%.8x", key) }
 

@@ -3,7 +3,7 @@ package sighting
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +41,7 @@ type Question struct {
 
 // Ask returns what a node says that it has seen of a ledger, one of whose nodes has this key. With that it fails, if
 // the node may have seen more than it shows.
-func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Question) (untrusted [][]byte, err error) {
+func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (untrusted [][]byte, err error) {
 	link, err := dial(node, key)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 }
 
 // Proceed has a node wait no longer for some members. The key is its own.
-func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, without []string) error {
+func Proceed(ctx context.Context, node ledger.Node, key crypto.Signer, without []string) error {
 	link, err := dial(node, key)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, with
 
 // CheckKept returns nil once enough of a ledger's nodes have left a block, or a later one, with any member but one.
 func CheckKept(
-	ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey, height uint64, except string,
+	ctx context.Context, nodes []ledger.Node, enough int, key crypto.Signer, height uint64, except string,
 ) error {
 	return askOwn(ctx, nodes, enough, key, func(ctx context.Context, to sightingv1connect.SightingServiceClient) error {
 		kept, err := to.Kept(ctx, &sightingv1.KeptRequest{Except: except})
@@ -116,7 +116,7 @@ func CheckKept(
 
 // askOwn puts a question to a ledger's nodes, and returns nil as soon as enough pass. A node that does not know the
 // question, or the key, has nothing to add, and passes.
-func askOwn(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey,
+func askOwn(ctx context.Context, nodes []ledger.Node, enough int, key crypto.Signer,
 	ask func(context.Context, sightingv1connect.SightingServiceClient) error,
 ) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
@@ -147,7 +147,7 @@ func askOwn(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.Pr
 	return failure
 }
 
-func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
+func dial(node ledger.Node, key crypto.Signer) (*rpc.Client, error) {
 	return rpc.NewMuxClient(rpc.ClientConfig{
 		Address: node.Address, Server: node.Key, Key: key, MaxMessageBytes: answerBytes,
 		AnswerBytes: map[string]int{sightingv1connect.SightingServiceLendProcedure: lentBytes},

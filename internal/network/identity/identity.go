@@ -6,6 +6,7 @@
 package identity
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -48,11 +49,15 @@ func NewKey() ed25519.PrivateKey {
 }
 
 // Public returns the public half of key.
-func Public(key ed25519.PrivateKey) PublicKey {
+func Public(key crypto.Signer) PublicKey {
 	return PublicKey(key.Public().(ed25519.PublicKey))
 }
 
-const pemKey = "PRIVATE KEY"
+const (
+	pemKey = "PRIVATE KEY"
+	// OutsideKey is the type of the file of a key that a signer keeps.
+	OutsideKey = "FERRY SIGNER KEY"
+)
 
 // EncodeKey gives key as PKCS #8 PEM.
 func EncodeKey(key ed25519.PrivateKey) []byte {
@@ -74,13 +79,30 @@ func CreateKey(path string) (PublicKey, error) {
 
 // LoadKey reads a key that WriteKey stored.
 func LoadKey(path string) (ed25519.PrivateKey, error) {
+	block, err := ReadKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseKey(path, block)
+}
+
+// ReadKeyFile reads a private key or an OutsideKey.
+func ReadKeyFile(path string) (*pem.Block, error) {
 	text, err := readSecretText(path)
 	if err != nil {
 		return nil, err
 	}
 	block, _ := pem.Decode(text)
-	if block == nil || block.Type != pemKey {
+	if block == nil || block.Type != pemKey && block.Type != OutsideKey {
 		return nil, fmt.Errorf("%s holds no PEM private key", path)
+	}
+	return block, nil
+}
+
+// ParseKey takes what ReadKeyFile gave.
+func ParseKey(path string, block *pem.Block) (ed25519.PrivateKey, error) {
+	if block.Type == OutsideKey {
+		return nil, fmt.Errorf("%s names a key in a signer, and this one must be in its file", path)
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {

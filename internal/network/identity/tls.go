@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -32,14 +33,14 @@ func ServerTLS(key ed25519.PrivateKey, host string, askClient bool) (*tls.Config
 var lastClient atomic.Pointer[client]
 
 type client struct {
-	key  ed25519.PrivateKey
+	key  crypto.Signer
 	base *tls.Config
 }
 
 // ClientTLS accepts only a server that holds the pinned key. With a nil key the client is anonymous.
-func ClientTLS(key ed25519.PrivateKey, pinned PublicKey) (*tls.Config, error) {
+func ClientTLS(key crypto.Signer, pinned PublicKey) (*tls.Config, error) {
 	last := lastClient.Load()
-	if last == nil || !last.key.Equal(key) {
+	if last == nil || !IsSame(last.key, key) {
 		base, err := baseTLS(key, "")
 		if err != nil {
 			return nil, err
@@ -60,14 +61,28 @@ func ClientTLS(key ed25519.PrivateKey, pinned PublicKey) (*tls.Config, error) {
 	return config, nil
 }
 
-func baseTLS(key ed25519.PrivateKey, host string) (*tls.Config, error) {
+// IsNone reports whether a key is nil, of either type.
+func IsNone(key crypto.Signer) bool {
+	private, inMemory := key.(ed25519.PrivateKey)
+	return key == nil || inMemory && private == nil
+}
+
+// IsSame reports whether two keys, which may be nil, are one.
+func IsSame(a, b crypto.Signer) bool {
+	if private, inMemory := a.(ed25519.PrivateKey); inMemory {
+		return private.Equal(b)
+	}
+	return a == b
+}
+
+func baseTLS(key crypto.Signer, host string) (*tls.Config, error) {
 	config := &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		SessionTicketsDisabled: true,
 		// Small first records help browsers paint early; here they only add system calls.
 		DynamicRecordSizingDisabled: true,
 	}
-	if key != nil {
+	if !IsNone(key) {
 		der, err := certificate(key, host)
 		if err != nil {
 			return nil, err
@@ -108,7 +123,7 @@ func (k PublicKey) CurlPin() string {
 
 // certificate is a pure function of its arguments, so that a copy handed out once matches what the
 // server presents after every restart.
-func certificate(key ed25519.PrivateKey, host string) ([]byte, error) {
+func certificate(key crypto.Signer, host string) ([]byte, error) {
 	template := &x509.Certificate{
 		SerialNumber:          big.NewInt(1),
 		Subject:               pkix.Name{CommonName: Public(key).String()},

@@ -3,7 +3,7 @@ package light
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"slices"
 
@@ -62,10 +62,12 @@ func (c *Client) Hear(ctx context.Context, node Node, ask Ask) (*Word, error) {
 }
 
 // OwnWord is that of a reader which holds validator keys itself, and knows no more than its anchor.
-func (c *Client) OwnWord(keys []ed25519.PrivateKey) *Word {
+func (c *Client) OwnWord(ctx context.Context, keys []crypto.Signer) *Word {
 	word := &Word{node: Node{Name: Self}, root: c.view.Load().anchor.Root}
 	for _, key := range keys {
-		word.proofs = append(word.proofs, identity.ProvePossession(key, word.node.Key))
+		if proof, err := identity.ProveWith(ctx, key, word.node.Key); err == nil { // It otherwise lacks that seat.
+			word.proofs = append(word.proofs, proof)
+		}
 	}
 	return word
 }

@@ -2,7 +2,6 @@ package netfile
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -61,8 +61,10 @@ type LedgerPlan struct {
 // be valid, so that a bad plan leaves nothing behind.
 type secrets struct {
 	layout Layout
-	keys   map[string]ed25519.PrivateKey
+	keys   map[string][]byte
 	tokens map[string]string
+	// err is the first failure of a signer.
+	err error
 }
 
 // Generate makes a network, and writes its file, keys, tokens and gateway certificates into layout.
@@ -71,14 +73,14 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 	if _, err := os.Stat(layout.File); !errors.Is(err, fs.ErrNotExist) {
 		return nil, cmp.Or(err, fmt.Errorf("%s: %w", layout.File, fs.ErrExist))
 	}
-	s := secrets{layout, map[string]ed25519.PrivateKey{}, map[string]string{}}
+	s := secrets{layout: layout, keys: map[string][]byte{}, tokens: map[string]string{}}
 	hosts, err := newHosts(plan)
 	if err != nil {
 		return nil, err
 	}
 	network := &Network{Name: plan.Name}
 	if plan.Member != "" {
-		network.Members = []Member{{Name: plan.Member, Key: s.key(layout.RecordKey(plan.Member))}}
+		network.Members = []Member{{Name: plan.Member, Key: s.keyOf(signer.Admin, layout.RecordKey(plan.Member))}}
 	}
 	for _, ledgerPlan := range plan.Ledgers {
 		ledger, err := s.ledger(ledgerPlan, hosts)
@@ -99,7 +101,7 @@ func Generate(layout Layout, plan Plan) (*Network, error) {
 		}
 		network.Relays = append(network.Relays, relay)
 	}
-	if err := network.Validate(); err != nil {
+	if err := cmp.Or(s.err, network.Validate()); err != nil {
 		return nil, err
 	}
 	for _, p := range network.Processes() {
@@ -118,16 +120,15 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	l.setDefaults()
 	l.Seed = cmp.Or(l.Seed, rand.Int64N(1<<53))
 	l.GenesisUnixMS = cmp.Or(l.GenesisUnixMS, time.Now().UnixMilli())
-	l.Admin = s.key(s.layout.AdminKey(l.Name))
+	l.Admin = s.keyOf(signer.Admin, s.layout.AdminKey(l.Name))
 	if plan.ValidatorCount < 0 || plan.ValidatorCount > limit.Validators || plan.GatewayCount < 0 {
 		return l, fmt.Errorf("want 1 to %d validators and at least one gateway", limit.Validators)
 	}
 	traits, nodes := l.Traits(), cmp.Or(plan.ValidatorCount, 4)
-	var validators []ed25519.PrivateKey
+	var validators [][]byte
 	for !traits.Attached && len(validators) < nodes {
-		key := identity.NewKey()
-		validators = append(validators, key)
-		l.Validators = append(l.Validators, identity.Public(key))
+		file, key := s.newKey(validatorsOf(&l))
+		validators, l.Validators = append(validators, file), append(l.Validators, key)
 	}
 	if traits.Simulated {
 		nodes = 1
@@ -142,8 +143,8 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 		}
 		l.Nodes = append(l.Nodes, node)
 	}
-	for i, key := range validators {
-		s.keys[keyFile(s.layout.SigningKeys(&l, i%nodes), identity.Public(key))] = key
+	for i, file := range validators {
+		s.keys[keyFile(s.layout.SigningKeys(&l, i%nodes), l.Validators[i])] = file
 	}
 	for i := range gateways {
 		host, name := hostOf(l.Nodes[i%nodes].Address), fmt.Sprintf("%s.gateway%d", l.Name, i)
@@ -160,14 +161,23 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 	return l, hosts.err
 }
 
-func (s *secrets) key(path string) identity.PublicKey {
-	s.keys[path] = identity.NewKey()
-	return identity.Public(s.keys[path])
+func (s *secrets) key(path string) identity.PublicKey { return s.keyOf(signer.None, path) }
+
+func (s *secrets) keyOf(kind signer.Kind, path string) (key identity.PublicKey) {
+	s.keys[path], key = s.newKey(kind)
+	return key
+}
+
+func (s *secrets) newKey(kind signer.Kind) (file []byte, key identity.PublicKey) {
+	if s.err == nil {
+		file, key, s.err = kind.New()
+	}
+	return file, key
 }
 
 func (s *secrets) write(network *Network) error {
-	for path, key := range s.keys {
-		if err := identity.WriteKey(path, key); err != nil {
+	for path, file := range s.keys {
+		if err := identity.WriteSecret(path, file); err != nil {
 			return err
 		}
 	}

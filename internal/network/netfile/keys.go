@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 )
 
 // ErrKeyElsewhere says that a validator runs on another machine.
@@ -25,9 +26,23 @@ func (l Layout) SigningKeys(ledger *Ledger, node int) string {
 
 // NewValidator makes a validator key for a node. The node uses it once a rotation names it.
 func (l Layout) NewValidator(ledger *Ledger, node int) (identity.PublicKey, error) {
-	key := identity.NewKey()
-	public := identity.Public(key)
-	return public, identity.WriteKey(keyFile(l.SigningKeys(ledger, node), public), key)
+	dir := l.SigningKeys(ledger, node)
+	held, _ := fs.Glob(os.DirFS(dir), "*.key")
+	for i := range held {
+		held[i] = filepath.Join(dir, held[i])
+	}
+	file, public, err := validatorsOf(ledger).After(held...)
+	if err != nil {
+		return public, err
+	}
+	return public, identity.WriteSecret(keyFile(dir, public), file)
+}
+
+func validatorsOf(ledger *Ledger) signer.Kind {
+	if ledger.Traits().Consensus {
+		return signer.Validator
+	}
+	return signer.None
 }
 
 // FirstValidator makes a validator key for a CometBFT node that the ledger is yet to list, unless it has one.
@@ -63,6 +78,9 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey) (held bool, err error) {
 	for node := l.Holder(ledger, key); node >= 0 && err == nil; node = l.Holder(ledger, key) {
 		dir := l.SigningKeys(ledger, node)
+		if err := signer.Destroy(keyFile(dir, key)); err != nil {
+			return true, err
+		}
 		// A node and its admin's command may both be deleting it.
 		if held, err = true, os.Remove(keyFile(dir, key)); err == nil || errors.Is(err, fs.ErrNotExist) {
 			err = identity.SyncDir(dir)

@@ -8,7 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,9 +21,9 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -54,8 +54,10 @@ func Held(network *netfile.Network, layout netfile.Layout) (held []*netfile.Ledg
 
 // Dial loads a ledger's admin key. The ledger is reached when it is first needed.
 func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*Admin, error) {
-	key, err := identity.LoadKey(layout.AdminKey(l.Name))
-	if err != nil {
+	key, err := signer.Load(layout.AdminKey(l.Name))
+	if errors.Is(err, signer.ErrUnset) {
+		return nil, hint.Next(err, "see docs/operate/hsm.md")
+	} else if err != nil {
 		return nil, hint.Next(fmt.Errorf("the admin key of ledger %s: %w", l.Name, err),
 			"put the key there from its backup, with mode 600 and this user as its owner, or name another keys "+
 				"directory with --keys")
@@ -63,7 +65,7 @@ func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*
 	return dial(network, layout, l, key)
 }
 
-func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
+func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key crypto.Signer) (*Admin, error) {
 	config := ledger.Config{
 		Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second,
 		Origin: light.OriginOf(network.Name, l).KeptIn(layout), Logger: slog.New(slog.DiscardHandler),
@@ -76,7 +78,7 @@ func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, ke
 }
 
 // Key is the admin key.
-func (a *Admin) Key() ed25519.PrivateKey { return a.config.Key }
+func (a *Admin) Key() crypto.Signer { return a.config.Key }
 
 // Current reads the ledger's finalized registry.
 func (a *Admin) Current(ctx context.Context) (*registry.Registry, error) {

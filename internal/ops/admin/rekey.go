@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -15,11 +16,11 @@ import (
 // final. So wherever this is cut short, one of the two works, and running it again finishes the job.
 func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint64, err error) {
 	path := a.layout.AdminKey(a.Ledger.Name)
-	nextPath, err := identity.Propose(path, identity.EncodeKey(identity.NewKey()))
+	nextPath, err := signer.Admin.Propose(path)
 	if err != nil {
 		return next, 0, err
 	}
-	key, err := identity.LoadKey(nextPath)
+	key, err := signer.Load(nextPath)
 	if err != nil {
 		return next, 0, err
 	}

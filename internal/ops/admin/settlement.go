@@ -3,7 +3,7 @@ package admin
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
+	"crypto"
 	"encoding/base64"
 	"fmt"
 	"iter"
@@ -180,7 +180,7 @@ func (s *Settlement) StillExecutable(now time.Time) (calls int, until time.Time)
 }
 
 // Sign rolls back the calls that are still open, and gives the gone member's word for all.
-func (s *Settlement) Sign(key ed25519.PrivateKey) error {
+func (s *Settlement) Sign(key crypto.Signer) error {
 	for i := range s.Calls {
 		if s.Calls[i].Deadline = (time.Time{}); s.Calls[i].Outcome == outcomeOpen {
 			s.Calls[i].Outcome = outcomeRolledBack
@@ -192,11 +192,14 @@ func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 		return err
 	}
 	for _, part := range parts {
-		part.Sign(s.Network, s.Ledger, key)
+		if err := part.SignWith(s.Network, s.Ledger, key); err != nil {
+			return err
+		}
 		s.Signer, s.Signatures = part.Signer, append(s.Signatures, part.Signature)
 	}
-	s.Signatures = append(s.Signatures, ed25519.Sign(key, s.signedKeys(parts)))
-	return nil
+	signed, err := key.Sign(nil, s.signedKeys(parts), crypto.Hash(0))
+	s.Signatures = append(s.Signatures, signed)
+	return err
 }
 
 // Parts returns the changes that carry the settlement out, in order, with any signatures that it has.

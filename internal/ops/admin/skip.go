@@ -44,7 +44,10 @@ var ErrSkipOpen = errors.New("not skipped yet")
 // An app's call is not saved before its handler has run, and may never come again. The height is zero if it has not
 // come, and the nodes run its service again.
 func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, recorded int, err error) {
-	signed := order.Sign(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
+	signed, err := order.SignWith(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
+	if err != nil {
+		return 0, 0, err
+	}
 	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
 	// A simulated ledger that restarts loses its blocks that are not final, and may meet the call in one of those.
 	unfinal := uint64(a.Ledger.Finality()/a.Ledger.Interval()) + unfinalSlack

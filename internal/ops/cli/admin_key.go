@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -33,11 +34,11 @@ func (a *app) keyNewCommand() *cobra.Command {
 			}
 			path := a.layout().AdminKey(args[0])
 			if !netfile.Has(path) {
-				if err := identity.WriteSecret(path, identity.EncodeKey(identity.NewKey())); err != nil {
+				if _, err := signer.Admin.Create(path); err != nil {
 					return err
 				}
 			}
-			key, err := identity.LoadKey(path)
+			key, err := signer.Load(path)
 			if err != nil {
 				return err
 			}

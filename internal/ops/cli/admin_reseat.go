@@ -60,7 +60,7 @@ add this admin's signature to the order in FILE. Either way the network file get
 			return hint.Next(process.ErrFormerSet, "run `ferry member key NODE` on one of their machines, and order "+
 				"that key in place of its old one")
 		}
-		sign := func(client *admin.Admin) error { order.Sign(client.Key()); return nil }
+		sign := func(client *admin.Admin) error { return order.SignWith(client.Key()) }
 		if err := s.asAdmin(l.Name, sign); err != nil {
 			return err
 		}

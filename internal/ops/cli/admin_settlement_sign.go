@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -55,7 +55,7 @@ This takes the member's record key, or in a network without records the ledger's
 		if network.Member(gone.Name) != nil {
 			path = a.layout().RecordKey(gone.Name)
 		}
-		key, err := identity.LoadKey(path)
+		key, err := signer.Load(path)
 		if err != nil {
 			return hint.Next(err, "put that key there from its backup, or name its directory with --keys")
 		}

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -58,7 +59,7 @@ Either way, each other member then approves the key with "ferry member approve".
 		if *newKey {
 			signing, err = s.nextRecordKey(ctx, name)
 		} else if approved == nil && !netfile.Has(path) {
-			_, err = identity.CreateKey(path)
+			_, err = signer.Admin.Create(path)
 		}
 		if err == nil {
 			err = s.publishUnder(ctx, signing, name, "publish the record", func(*draftRecord) error { return nil })
@@ -85,7 +86,7 @@ Either way, each other member then approves the key with "ferry member approve".
 // that of an unfinished run, but not one that the ledger has since replaced, as from an old backup.
 func (s *session) nextRecordKey(ctx context.Context, name string) (string, error) {
 	path := s.layout().RecordKey(name)
-	if found, err := identity.LoadKey(path + identity.PendingSuffix); err == nil && s.network.Ledger(name) != nil {
+	if found, err := signer.Load(path + identity.PendingSuffix); err == nil && s.network.Ledger(name) != nil {
 		isUnder := func(record *member.Record) bool { return record != nil && record.Key == identity.Public(found) }
 		if err := s.asAdmin(name, func(client *admin.Admin) error {
 			made, err := client.Made(ctx)
@@ -100,7 +101,7 @@ func (s *session) nextRecordKey(ctx context.Context, name string) (string, error
 			return "", err
 		}
 	}
-	return identity.Propose(path, identity.EncodeKey(identity.NewKey()))
+	return signer.Admin.Propose(path)
 }
 
 // administers reports whether a ledger's admin key is here.
@@ -162,7 +163,7 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 
 // publishUnder is publish with the key in a file. Only one that is pending may be another than the approved key.
 func (s *session) publishUnder(ctx context.Context, keyFile, name, change string, edit func(*draftRecord) error) error {
-	key, err := identity.LoadKey(keyFile)
+	key, err := signer.Load(keyFile)
 	if err != nil {
 		return hint.Next(fmt.Errorf("the record key of %s: %w", name, err),
 			"run this where that key is; `ferry member publish --help` tells how to make one")
@@ -205,10 +206,12 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 		}
 		record.Number = held.Number
 	}
-	record.Sign(key)
-	if held != nil && record.ID() != held.ID() {
+	if err = record.SignWith(key); err == nil && held != nil && record.ID() != held.ID() {
 		record.Number++
-		record.Sign(key)
+		err = record.SignWith(key)
+	}
+	if err != nil {
+		return err
 	}
 	if _, err := member.Decode(record.Encode()); err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -73,7 +73,7 @@ Your name stays yours, with its counters.`,
 
 // drained returns nil once no call or leg between a retiring member and its peers is open, and none can be saved.
 func (s *session) drained(ctx context.Context, name string, without []string) error {
-	key, err := identity.LoadKey(s.layout().RecordKey(name))
+	key, err := signer.Load(s.layout().RecordKey(name))
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,12 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 )
 
@@ -19,7 +20,7 @@ type Archive struct {
 
 // AskArchive returns the archive that over a third of a ledger's seats run with. Unless the key is that of one of
 // its nodes, they give netfile.WithheldArchive for any that they have.
-func AskArchive(ctx context.Context, l Ledger, key ed25519.PrivateKey) (Archive, error) {
+func AskArchive(ctx context.Context, l Ledger, key crypto.Signer) (Archive, error) {
 	answers, err := Exchange(ctx, l, key, &memberv1.ExchangeRequest{Roots: true})
 	votes := map[Archive]int{}
 	var agreed []Archive
@@ -27,7 +28,7 @@ func AskArchive(ctx context.Context, l Ledger, key ed25519.PrivateKey) (Archive,
 		told := answer.GetArchive()
 		said := Archive{told.GetPlace(), told.GetVersioned(), told.GetOffSite()}
 		// Nodes of the release before tell anyone, and must not seem to disagree with those that have been upgraded.
-		if key == nil && said.Place != "" {
+		if identity.IsNone(key) && said.Place != "" {
 			said = Archive{Place: netfile.WithheldArchive}
 		}
 		if votes[said]++; votes[said] == answers.set.Enough() {

@@ -3,7 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"sync"
@@ -39,11 +39,11 @@ type Link struct {
 }
 
 // Dial returns a link, on which the caller is known by key. A node with no key is not pinned. It does no I/O.
-func Dial(node netfile.Node, key ed25519.PrivateKey) (*Link, error) {
+func Dial(node netfile.Node, key crypto.Signer) (*Link, error) {
 	return dial(node, key, rpc.DefaultMaxMessageBytes)
 }
 
-func dial(node netfile.Node, key ed25519.PrivateKey, answerBytes int) (*Link, error) {
+func dial(node netfile.Node, key crypto.Signer, answerBytes int) (*Link, error) {
 	client, err := rpc.NewMuxClient(rpc.ClientConfig{
 		Address: node.Address, Server: node.Key, AnyServer: node.Key.IsZero(), Key: key, MaxMessageBytes: answerBytes,
 	})
@@ -58,7 +58,7 @@ func dial(node netfile.Node, key ed25519.PrivateKey, answerBytes int) (*Link, er
 
 // AskEach puts one question to all the nodes at once. A node that gives no answer has nil in its place, and
 // its failure in the error. One whose answer is over its share of ledgerBytes is asked again when there is more room.
-func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey,
+func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key crypto.Signer,
 	ask func(context.Context, *Link) (*Answer, error),
 ) ([]*Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)

@@ -15,7 +15,7 @@ package directory
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"maps"
 	"slices"
 
@@ -32,7 +32,7 @@ type Answers struct {
 
 // Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
 func Exchange(
-	ctx context.Context, l Ledger, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
+	ctx context.Context, l Ledger, key crypto.Signer, request *memberv1.ExchangeRequest,
 ) (Answers, error) {
 	var kept keptAnswers
 	p, err := askSeats(ctx, l, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
@@ -125,7 +125,7 @@ func Keep(file string, network *netfile.Network, records []*member.Record) error
 // Push offers a record to every other ledger at once, and returns those that neither have it nor took it.
 // Relays bring it to them later.
 func Push(
-	ctx context.Context, network *netfile.Network, record *member.Record, key ed25519.PrivateKey,
+	ctx context.Context, network *netfile.Network, record *member.Record, key crypto.Signer,
 ) (missed []string) {
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{record.Encode()}, Held: Held(network)}
 	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool {

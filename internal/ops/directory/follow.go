@@ -3,7 +3,7 @@ package directory
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -42,7 +42,7 @@ type Config struct {
 	Stamp   netfile.Stamps
 	// Name and Key are the process's own, and Listen is where a node listens, if not on its address.
 	Name   string
-	Key    ed25519.PrivateKey
+	Key    crypto.Signer
 	Listen string
 	// Relay says that the process spreads records. What it keeps on disk is then only for relays.
 	Relay  bool

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"slices"
 
@@ -14,7 +14,7 @@ import (
 // Seek is Exchange with a ledger whose nodes may have moved, and leaves l with those that it asked last.
 // It finds them by the records in the answers, so a request for the digest alone finds none.
 func (l *Ledger) Seek(
-	ctx context.Context, network *netfile.Network, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
+	ctx context.Context, network *netfile.Network, key crypto.Signer, request *memberv1.ExchangeRequest,
 ) (Answers, error) {
 	return pursue(network, l.Origin.Ledger, func(heard *netfile.Network) (Answers, error) {
 		l.Nodes = heard.Ledger(l.Origin.Ledger).Nodes

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +45,7 @@ func (r *Roll) Records() (records []*member.Record) {
 
 // ReadRoll returns the roll on which over a third of a ledger's seats agree. Nothing vouches for that of a node
 // with no key, until a fingerprint has been compared.
-func ReadRoll(ctx context.Context, l Ledger, key ed25519.PrivateKey) (*Roll, error) {
+func ReadRoll(ctx context.Context, l Ledger, key crypto.Signer) (*Roll, error) {
 	rolls, err := askSeats(ctx, l, key, func(ctx context.Context, link *Link) (*Roll, error) {
 		answer, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
 		if err != nil {

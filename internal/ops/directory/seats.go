@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"slices"
 	"time"
@@ -21,7 +21,7 @@ type Ledger struct {
 	Nodes  []netfile.Node
 	Origin light.Origin
 	// Held are the validator keys of a caller that is a node, and does not serve yet. They count towards a quorum.
-	Held []ed25519.PrivateKey
+	Held []crypto.Signer
 }
 
 // Of returns one of a network's ledgers. It keeps no anchor.
@@ -43,7 +43,7 @@ type poll[Answer any] struct {
 }
 
 // askSeats is AskEach, and hears on the same links who holds the seats. It returns the failures too.
-func askSeats[Answer any](ctx context.Context, l Ledger, key ed25519.PrivateKey,
+func askSeats[Answer any](ctx context.Context, l Ledger, key crypto.Signer,
 	ask func(context.Context, *Link) (*Answer, error),
 ) (p poll[Answer], _ error) {
 	config := light.Config{Origin: l.Origin, Verifiers: attest.NewVerifiers()}
@@ -58,7 +58,7 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key ed25519.PrivateKey,
 		words[link.place], _ = trust.Hear(ctx, node, link.office) // Without one it has no seat.
 		return ask(ctx, link)
 	})
-	words = append(words, trust.OwnWord(l.Held))
+	words = append(words, trust.OwnWord(ctx, l.Held))
 	var err error
 	p.set, err = trust.Judge(asked, slices.DeleteFunc(words, func(word *light.Word) bool { return word == nil }))
 	var names []string

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +15,7 @@ import (
 const ledgersAtOnce = 256
 
 // Survey sends a request to every ledger but a member's own, and returns those whose answer is not the one wanted.
-func Survey(ctx context.Context, network *netfile.Network, own string, key ed25519.PrivateKey,
+func Survey(ctx context.Context, network *netfile.Network, own string, key crypto.Signer,
 	request *memberv1.ExchangeRequest, wanted func(*memberv1.ExchangeResponse) bool,
 ) (others []string) {
 	names := make([]string, len(network.Ledgers))
@@ -28,7 +28,7 @@ func Survey(ctx context.Context, network *netfile.Network, own string, key ed255
 }
 
 // askOthers gives hear the answers of each other ledger that has not retired, with its place in the network.
-func askOthers(ctx context.Context, network *netfile.Network, own string, key ed25519.PrivateKey,
+func askOthers(ctx context.Context, network *netfile.Network, own string, key crypto.Signer,
 	request *memberv1.ExchangeRequest, hear func(place int, answers Answers, err error),
 ) {
 	eachLedger(network, func(i int, l *netfile.Ledger) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -83,12 +83,7 @@ func (p *process) learnArchive(ctx context.Context) error {
 		return p.followMove()
 	}
 	own := directory.Of(p.Network, p.Ledger).KeptIn(p.Layout)
-	paths, _ := filepath.Glob(filepath.Join(p.Layout.SigningKeys(p.Ledger, p.Index), "*.key"))
-	for _, path := range paths {
-		if key, err := identity.LoadKey(path); err == nil { // The engine logs what cannot be read.
-			own.Held = append(own.Held, key)
-		}
-	}
+	own.Held = comet.KeysIn(p.Layout.SigningKeys(p.Ledger, p.Index))
 	for warned := time.Now(); ctx.Err() == nil; wake.Sleep(ctx, askArchiveEvery) {
 		place := p.place()
 		own.Nodes = slices.Delete(slices.Clone(place.Ledger.Nodes), place.Index, place.Index+1)

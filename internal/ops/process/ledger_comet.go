@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/listen"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -46,7 +47,15 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	defer telling.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	telling.Go(func() { newDismisser([]*process{p}, nil, storedGeneration(p)).keepTelling(ctx) })
+	telling.Go(func() {
+		for retry := (wake.Backoff{First: time.Second, Most: longestTellGap}); ctx.Err() == nil; retry.Wait(ctx) {
+			// The engine logs a signer that fails.
+			if d, unsigned := newDismisser(ctx, []*process{p}, nil, storedGeneration(p)); unsigned == nil {
+				d.keepTelling(ctx)
+				return
+			}
+		}
+	})
 	telling.Go(func() { p.tellUntold(ctx) })
 	return comet.Run(ctx, cfg)
 }

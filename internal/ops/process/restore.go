@@ -220,7 +220,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := enterAll(nodes, done.Generation); err != nil {
 		return nil, err
 	}
-	dismisser := newDismisser(local, source.Order, done.Generation)
+	dismisser, _ := newDismisser(ctx, local, source.Order, done.Generation) // Each node signs again when it starts.
 	if untold := dismisser.tell(ctx); source.Order != nil {
 		done.Untold = untold
 	}

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 const (
@@ -120,8 +121,11 @@ type dismisser struct {
 	untold []ledger.Node
 }
 
-// newDismisser signs for those of the network file's latest validators whose keys these nodes have.
-func newDismisser(nodes []*process, order *Reseating, entered Generation) *dismisser {
+// newDismisser signs for those of the network file's latest validators whose keys these nodes have. It can be used
+// despite an error, which says why a key did not sign.
+func newDismisser(
+	ctx context.Context, nodes []*process, order *Reseating, entered Generation,
+) (_ *dismisser, unsigned error) {
 	p, roots := nodes[0], nodes[0].Ledger.Roots()
 	d := &dismisser{
 		process: p, word: unseating{order, entered, map[identity.PublicKey][]byte{}}, seated: roots[len(roots)-1],
@@ -129,8 +133,12 @@ func newDismisser(nodes []*process, order *Reseating, entered Generation) *dismi
 	for _, node := range nodes {
 		for _, key := range comet.KeysIn(node.Layout.SigningKeys(node.Ledger, node.Index)) {
 			isKey := func(validator ed25519.PublicKey) bool { return validator.Equal(key.Public()) }
-			if slices.ContainsFunc(quorum.Validators(d.seated.Data), isKey) {
-				d.word.Signatures[identity.Public(key)] = ed25519.Sign(key, p.seatedIn(entered, d.seated))
+			if !slices.ContainsFunc(quorum.Validators(d.seated.Data), isKey) {
+				continue
+			}
+			signed, err := signature.By(ctx, key, p.seatedIn(entered, d.seated))
+			if unsigned = errors.Join(unsigned, err); err == nil {
+				d.word.Signatures[identity.Public(key)] = signed
 			}
 		}
 	}
@@ -142,7 +150,7 @@ func newDismisser(nodes []*process, order *Reseating, entered Generation) *dismi
 			}
 		}
 	}
-	return d
+	return d, unsigned
 }
 
 // tell returns why each node that it could not reach lacks the word.

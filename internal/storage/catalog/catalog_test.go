@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -87,7 +88,9 @@ func TestAnOldSpanIsEnteredOnlyOnTheWordOfASoundValidator(t *testing.T) {
 	}
 	state, now := kv.Memory{}, Hearing{Height: 2*SpanBlocks + 1, Previous: route.Hash{1}}
 	truth, lie, early := []Opinion{{0, route.Hash{7}}}, []Opinion{{0, route.Hash{8}}}, []Opinion{{1, route.Hash{9}}}
-	say := func(h Hearing, opinions []Opinion, by int) []byte { return h.Testify(kv.Memory{}, opinions, keys[by]) }
+	say := func(h Hearing, opinions []Opinion, by int) []byte {
+		return h.Testify(context.Background(), kv.Memory{}, opinions, keys[by])
+	}
 	now.Hear(state, say(now, lie, 4), validators[1:], route.Seed{}) // This validator then leaves.
 	later := Hearing{Height: 1000, Previous: now.Previous}
 	for _, testimony := range [][]byte{
@@ -100,7 +103,7 @@ func TestAnOldSpanIsEnteredOnlyOnTheWordOfASoundValidator(t *testing.T) {
 	if keys := slices.Collect(maps.Keys(state)); len(keys) != 1 || keys[0] != string(stateKey(tallyKind, 0)) {
 		t.Fatalf("the state has %q", keys)
 	}
-	if now.Testify(state, truth, keys[2]) != nil {
+	if now.Testify(context.Background(), state, truth, keys[2]) != nil {
 		t.Error("a validator says again what has been counted")
 	}
 	for _, testimony := range [][]byte{say(now, truth, 3), say(now, lie, 0), say(now, lie, 1)} {

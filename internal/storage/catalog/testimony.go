@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"slices"
 
@@ -9,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 const (
@@ -51,10 +54,11 @@ func (h Hearing) signed(opinions []byte) []byte {
 	return slices.Concat([]byte(testimonyDomain), h.Previous[:], opinions)
 }
 
-// Testify signs those of a validator's opinions that the state has yet to count. It returns nil if there are none.
+// Testify signs those of a validator's opinions that the state has yet to count. It returns nil if there are none, or
+// the key fails.
 //
 //	32-byte key, 64-byte signature, (uint span, 32-byte digest)*
-func (h Hearing) Testify(state kv.Reader, opinions []Opinion, key ed25519.PrivateKey) []byte {
+func (h Hearing) Testify(ctx context.Context, state kv.Reader, opinions []Opinion, key crypto.Signer) []byte {
 	public := key.Public().(ed25519.PublicKey)
 	var said []byte
 	for _, o := range opinions[:min(len(opinions), MostOpinions)] {
@@ -66,7 +70,11 @@ func (h Hearing) Testify(state kv.Reader, opinions []Opinion, key ed25519.Privat
 	if said == nil {
 		return nil
 	}
-	return slices.Concat(public, ed25519.Sign(key, h.signed(said)), said)
+	signed, err := signature.By(ctx, key, h.signed(said))
+	if err != nil {
+		return nil
+	}
+	return slices.Concat(public, signed, said)
 }
 
 // Hear counts a testimony, and enters each span on which more of the present validators agree than may lie. One that

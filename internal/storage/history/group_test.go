@@ -151,7 +151,7 @@ func (g *group) raiseRules(nodes []*node, spans ...uint64) {
 		g.state.change(func(memory kv.Store) {
 			hearing := catalog.Hearing{Height: chainBlocks + 1}
 			for _, n := range nodes {
-				hearing.Hear(memory, hearing.Testify(memory, n.Opinions(), n.config.Key), validators, route.Seed{2})
+				hearing.Hear(memory, hearing.Testify(context.Background(), memory, n.Opinions(), n.config.Key), validators, route.Seed{2})
 			}
 			all = !slices.ContainsFunc(spans, func(span uint64) bool {
 				_, entered := catalog.EntryOf(memory, span)

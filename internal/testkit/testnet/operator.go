@@ -68,7 +68,9 @@ type Operator struct {
 	// OwnMemory has the nodes that Start runs remember apart from other tests' nodes, which may have the same keys.
 	OwnMemory bool
 	// Flags, if set, gives further ones for each process that Start runs.
-	Flags     func(netfile.Process) []string
+	Flags func(netfile.Process) []string
+	// Env, if set, gives further variables for a process, or with "" for commands.
+	Env       func(process string) []string
 	keepPorts sync.Once
 }
 
@@ -104,6 +106,9 @@ func Running(t *testing.T, flags ...string) *Operator {
 func (o *Operator) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, cmp.Or(o.Binary, os.Args[0]), args...)
 	cmd.Env = append(os.Environ(), asFerry+"=1", "FERRY_DIR="+o.Layout.Dir, "FERRY_TOKEN=")
+	if o.Env != nil {
+		cmd.Env = append(cmd.Env, o.Env("")...)
+	}
 	return cmd
 }
 
@@ -225,6 +230,9 @@ func (o *Operator) Start(only ...string) {
 		}
 		if o.Group.Process(specs[i].Name) == nil {
 			turn.Add(o.TB, 1)
+		}
+		if o.Env != nil {
+			specs[i].Env = append(specs[i].Env, o.Env(specs[i].Name)...)
 		}
 		if o.OwnMemory {
 			specs[i].Env = append(specs[i].Env, "FERRY_MEMORY="+o.Layout.Dir)

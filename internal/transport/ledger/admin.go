@@ -60,7 +60,10 @@ func (c *Client) Transact(ctx context.Context, ops ...txn.Op) (height uint64, re
 	}
 	session := txn.NewSession(identity.Public(c.config.Key), txn.SessionDate(time.Now(), info.GetTimeUnixMs()))
 	batch := txn.Batch{Session: session, Sequence: 1, Ops: ops}
-	raw := batch.Sign(txn.Target{Network: c.config.Network, Ledger: c.config.Name}, c.config.Key)
+	raw, err := batch.SignWith(ctx, txn.Target{Network: c.config.Network, Ledger: c.config.Name}, c.config.Key)
+	if err != nil {
+		return 0, nil, err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	// Submitting waits for the last block to show that the stream is open, because the batch may end the

@@ -14,7 +14,7 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -74,7 +74,7 @@ type Config struct {
 	// Origin is what the machine knows of the validators. Without it, the client starts from the nodes' Genesis.
 	Origin light.Origin
 	// Key is the client's own, to which the ledger gives a role.
-	Key ed25519.PrivateKey
+	Key crypto.Signer
 	// Ping and Unprobed are as in rpc.ClientConfig.
 	Ping     time.Duration
 	Unprobed func() bool

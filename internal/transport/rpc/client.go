@@ -3,7 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -44,7 +44,7 @@ type ClientConfig struct {
 	// Certificate, if set, gives an HTTP client's for each connection.
 	Certificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
 	// Key is who the client is. It is nil for apps, which show a token.
-	Key ed25519.PrivateKey
+	Key crypto.Signer
 	// Ping is the silence after which the server's process is probed; one that stays silent as long
 	// again is dropped, over HTTP after 5 s at most. Zero means 10 s, which suits a process with many links.
 	Ping time.Duration

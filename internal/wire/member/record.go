@@ -6,6 +6,7 @@
 package member
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -95,9 +96,14 @@ func (r *Record) unsigned(out []byte) []byte {
 }
 
 // Sign sets the record's key and signature.
-func (r *Record) Sign(key ed25519.PrivateKey) {
+func (r *Record) Sign(key ed25519.PrivateKey) { _ = r.SignWith(key) }
+
+// SignWith is Sign with a key that may fail.
+func (r *Record) SignWith(key crypto.Signer) error {
 	r.Key = [32]byte(key.Public().(ed25519.PublicKey))
-	r.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(key, r.unsigned([]byte(domain))))
+	signed, err := key.Sign(nil, r.unsigned([]byte(domain)), crypto.Hash(0))
+	copy(r.Signature[:], signed)
+	return err
 }
 
 // Encode gives the record's one encoding.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -65,8 +66,14 @@ func (s Settlement) signedBytes(network, ledger string) []byte {
 
 // Sign gives the peer's word, for the ledger that survives it.
 func (s *Settlement) Sign(network, ledger string, key ed25519.PrivateKey) {
+	_ = s.SignWith(network, ledger, key)
+}
+
+// SignWith is Sign with a key that may fail.
+func (s *Settlement) SignWith(network, ledger string, key crypto.Signer) (err error) {
 	s.Signer = Key(key.Public().(ed25519.PublicKey))
-	s.Signature = ed25519.Sign(key, s.signedBytes(network, ledger))
+	s.Signature, err = key.Sign(nil, s.signedBytes(network, ledger), crypto.Hash(0))
+	return err
 }
 
 // IsSigned reports whether its Signer has signed it as it is, for a ledger.

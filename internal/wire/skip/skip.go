@@ -4,6 +4,7 @@
 package skip
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -97,8 +98,15 @@ func (o Order) VoidIn(r *registry.Registry) bool { return slices.Contains(r.Void
 
 // Sign returns the order under the admin's key.
 func (o Order) Sign(target txn.Target, admin ed25519.PrivateKey) Order {
-	copy(o.Signature[:], ed25519.Sign(admin, o.signedBytes(target)))
+	o, _ = o.SignWith(target, admin) // A key in memory cannot fail.
 	return o
+}
+
+// SignWith is Sign with any key.
+func (o Order) SignWith(target txn.Target, admin crypto.Signer) (Order, error) {
+	signed, err := admin.Sign(nil, o.signedBytes(target), crypto.Hash(0))
+	copy(o.Signature[:], signed)
+	return o, err
 }
 
 // SignedBy reports whether this admin gave the order to this ledger.

@@ -6,6 +6,8 @@
 package txn
 
 import (
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -63,6 +65,12 @@ func (t Target) signedBytes(unsigned []byte) []byte {
 
 // Sign encodes the batch as a transaction. The key must be that of Session.Signer.
 func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
+	raw, _ := b.SignWith(context.Background(), target, key) // A key in memory cannot fail.
+	return raw
+}
+
+// SignWith is Sign with any key.
+func (b *Batch) SignWith(ctx context.Context, target Target, key crypto.Signer) ([]byte, error) {
 	size := BatchOverhead + TokenRunBytes
 	for i := range b.Ops {
 		size += b.Ops[i].MaxSize()
@@ -73,7 +81,8 @@ func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
 		out = b.Ops[i].append(out)
 	}
 	out = appendTokens(out, b.Tokens)
-	return append(out, ed25519.Sign(key, target.signedBytes(out))...)
+	signed, err := signature.By(ctx, key, target.signedBytes(out))
+	return append(out, signed...), err
 }
 
 // Tx is a parsed transaction: a Delivery, an Announcement, a Record or a Batch.

@@ -2,6 +2,7 @@ package bft
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -226,7 +227,7 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	c, dir := newCouncil(4), t.TempDir()
 	self, prevote := c.Turns[0], step(10, 0, decide.Prevote)
 	sign := func(s *Signer, at decide.Step, block string) (decide.Vote, error) {
-		return s.signVote(cometVote(c.vote(self, at, someBlock(block))).ToProto())
+		return s.signVote(context.Background(), cometVote(c.vote(self, at, someBlock(block))).ToProto())
 	}
 	first := NewSigner(must(OpenLastSigned(vfs.Default, dir)), c.Epoch, c.keys[self])
 	earlier := must(sign(first, prevote, "one"))
@@ -242,7 +243,7 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 			t.Errorf("with its disk, it signed another block at %s: %v", name, err)
 		}
 	}
-	if again := kept.LastVotes(10)[0]; !reflect.DeepEqual(again, earlier) || c.CheckVote(again) != nil {
+	if again := kept.LastVotes(t.Context(), 10)[0]; !reflect.DeepEqual(again, earlier) || c.CheckVote(again) != nil {
 		t.Errorf("with its disk, it cast %v, not the earlier vote that no peer has", again)
 	}
 
@@ -250,7 +251,7 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	if err := kept.last.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if again := c.signer(t, dir, self).LastVotes(10); fmt.Sprint(again) != fmt.Sprint([]decide.Vote{earlier, later}) {
+	if again := c.signer(t, dir, self).LastVotes(t.Context(), 10); fmt.Sprint(again) != fmt.Sprint([]decide.Vote{earlier, later}) {
 		t.Errorf("after its precommit it cast %v, not both votes of the round", again)
 	}
 

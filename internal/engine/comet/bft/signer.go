@@ -1,6 +1,8 @@
 package bft
 
 import (
+	"context"
+	stdcrypto "crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -116,26 +118,41 @@ type Signer struct {
 	Address decide.Address
 	last    *LastSigned
 	epoch   *Epoch
-	key     ed25519.PrivateKey
+	key     stdcrypto.Signer
 }
 
 // NewSigner takes a key of the epoch's set.
-func NewSigner(last *LastSigned, epoch *Epoch, key ed25519.PrivateKey) *Signer {
+func NewSigner(last *LastSigned, epoch *Epoch, key stdcrypto.Signer) *Signer {
 	return &Signer{AddressOf(key.Public().(ed25519.PublicKey)), last, epoch, key}
 }
 
-func (s *Signer) signVote(vote *cmtproto.Vote) (decide.Vote, error) {
+// sign takes a step that is recorded. An outside key fails only when ctx ends, or if it has signed there before.
+func (s *Signer) sign(ctx context.Context, at decide.Step, message []byte) ([]byte, error) {
+	place := signature.Place{
+		Series: s.epoch.ChainID, Height: uint64(at.Height), Step: uint64(at.Round)<<8 | uint64(at.Kind),
+	}
+	signed, err := signature.ZIP215.SignAt(ctx, s.key, place, message)
+	if err != nil {
+		return nil, errWithheld
+	}
+	return signed, nil
+}
+
+func (s *Signer) signVote(ctx context.Context, vote *cmtproto.Vote) (decide.Vote, error) {
 	if err := s.last.record(stepOf(vote), vote.BlockID.Hash, vote.BlockID.PartSetHeader.Hash); err != nil {
 		return decide.Vote{}, err
 	}
 	vote.Timestamp = voteTime(vote.Height)
-	vote.Signature = signature.ZIP215.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, vote))
+	var err error
+	if vote.Signature, err = s.sign(ctx, stepOf(vote), types.VoteSignBytes(s.epoch.ChainID, vote)); err != nil {
+		return decide.Vote{}, err
+	}
 	return voteFrom(vote)
 }
 
 // LastVotes makes the last two signatures again, if they were votes at this height. They may have reached
 // nobody, and nothing else can be signed in their places.
-func (s *Signer) LastVotes(height int64) (votes []decide.Vote) {
+func (s *Signer) LastVotes(ctx context.Context, height int64) (votes []decide.Vote) {
 	s.last.mu.Lock()
 	marks := []watermark.Mark{s.last.file.Previous(), s.last.file.Mark()}
 	s.last.mu.Unlock()
@@ -148,8 +165,11 @@ func (s *Signer) LastVotes(height int64) (votes []decide.Vote) {
 		if mark.Digest != (decide.Hash{}) {
 			vote.Block = decide.BlockID{Hash: mark.Digest, PartsHash: mark.Detail, Parts: 1}
 		}
-		vote.Signature = ed25519.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, cometVote(vote).ToProto()))
-		votes = append(votes, vote)
+		var err error
+		message := types.VoteSignBytes(s.epoch.ChainID, cometVote(vote).ToProto())
+		if vote.Signature, err = s.sign(ctx, vote.Step, message); err == nil {
+			votes = append(votes, vote)
+		}
 	}
 	return votes
 }
@@ -162,7 +182,7 @@ type voter struct {
 }
 
 func (v voter) GetPubKey() (crypto.PubKey, error) {
-	return cmted25519.PrivKey(v.signer.key).PubKey(), nil
+	return cmted25519.PubKey(v.signer.key.Public().(ed25519.PublicKey)), nil
 }
 
 // SignVote gives the vote to the driver as soon as it is signed.
@@ -170,7 +190,7 @@ func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {
 	if err := v.syncIf(vote.Round > 0 || vote.Type == cmtproto.PrecommitType); err != nil {
 		return err
 	}
-	signed, err := v.signer.signVote(vote)
+	signed, err := v.signer.signVote(v.ctx, vote)
 	if err == nil {
 		v.tell(signed)
 	}
@@ -186,7 +206,7 @@ func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	digest := sha256.Sum256(signed)
 	err := v.signer.last.record(at, digest[:], nil)
 	if err == nil {
-		proposal.Signature = signature.ZIP215.Sign(v.signer.key, signed)
+		proposal.Signature, err = v.signer.sign(v.ctx, at, signed)
 	}
 	return v.report(err)
 }

@@ -1,6 +1,7 @@
 package bft
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func TestOnlyAVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
 		t.Cleanup(func() { _ = last.Close() })
 		failing = true
 		vote := c.vote(self, step(10, test.round, decide.Prevote), someBlock("one"))
-		signed, err := NewSigner(last, c.Epoch, c.keys[self]).signVote(cometVote(vote).ToProto())
+		signed, err := NewSigner(last, c.Epoch, c.keys[self]).signVote(context.Background(), cometVote(vote).ToProto())
 		if !errors.Is(err, test.want) || (signed.Signature == nil) != (err != nil) {
 			t.Errorf("%+v gave %v and %v", test, signed, err)
 		}

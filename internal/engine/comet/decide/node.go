@@ -35,6 +35,8 @@ type Facts struct {
 	Loaded, Whole bool
 	// LacksParent says that no machine can run for want of the last block's precommits.
 	LacksParent bool
+	// Mute says that the signer of its key fails. Its machine waits for that, but no peer should wait for the node.
+	Mute bool
 	// Unlifted, if set, is why the node may neither sign nor answer under the ledger's rules.
 	Unlifted string
 	// LiftsTo is as in Report.

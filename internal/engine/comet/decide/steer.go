@@ -71,7 +71,7 @@ func (n *Node) steer() {
 		n.halt()
 		return
 	}
-	n.signing = true
+	n.signing = !n.facts.Mute
 	if n.machine == nil {
 		n.machine = new(machine)
 	}

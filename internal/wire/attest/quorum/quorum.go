@@ -7,6 +7,8 @@ package quorum
 
 import (
 	"bytes"
+	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -74,6 +76,11 @@ func (h Header) signedBytes(root []byte) []byte {
 // other was signed at its height.
 func (h Header) Sign(root route.TrustRoot, key ed25519.PrivateKey) []byte {
 	return signature.Ferry.Sign(key, h.signedBytes(root.Data))
+}
+
+// SignWith is Sign with any key. A signer that keeps the key then signs no other block at that height of the series.
+func (h Header) SignWith(ctx context.Context, root route.TrustRoot, key crypto.Signer, series string) ([]byte, error) {
+	return signature.Ferry.SignAt(ctx, key, signature.Place{Series: series, Height: h.Height}, h.signedBytes(root.Data))
 }
 
 // Signed reports whether a signature is that of the validator at a position in the root.
