@@ -125,7 +125,7 @@ func TestR17ALedgerThatStoppedWithALockedBlockIsLifted(t *testing.T) {
 		}
 		return wrong != nil || o.answers(0)
 	})
-	openbug.Shows(t, "A ledger under rules 4 or older cannot be lifted if it stopped in the middle of a block", wrong)
+	openbug.Shows(t, "A ledger under rules 4 or older cannot upgrade offline if it stopped within a block", wrong)
 }
 
 func TestR17AnEmptyNodeJoinsALedgerThatHasLeftTheRulesOfItsGenesis(t *testing.T) {
