@@ -20,21 +20,26 @@ import (
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
 
-// unpackImage builds the image as `make dist` does, and returns its files, and its environment and program.
-func (c *cluster) unpackImage(deploy string) (root string, entry []string) {
+// unpackImage builds the image as `make dist` does.
+func (c *cluster) unpackImage(deploy string) image {
 	build := exec.CommandContext(c.Context(), "go", "build", "-o", filepath.Join(c.dir, "ferry"), "../../cmd/ferry")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if said, err := build.CombinedOutput(); err != nil {
 		c.Fatalf("%v\n%s", err, said)
 	}
 	c.run(deploy + "/image ferry test image.tar")
-	c.run("tar -xf image.tar --one-top-level=image")
-	c.run("umoci unpack --image image:test bundle")
+	return c.unpack("image")
+}
+
+func (c *cluster) unpack(name string) image {
+	bundle := filepath.Join(c.dir, name+".bundle")
+	c.run(fmt.Sprintf("tar -xf %s.tar --one-top-level=%[1]s", name))
+	c.run(fmt.Sprintf("umoci unpack --image %s:test %s", name, bundle))
 	var config struct{ Process struct{ Args, Env []string } }
-	text, err := os.ReadFile(filepath.Join(c.dir, "bundle", "config.json"))
+	text, err := os.ReadFile(filepath.Join(bundle, "config.json"))
 	c.Must(err)
 	c.Must(json.Unmarshal(text, &config))
-	return filepath.Join(c.dir, "bundle", "rootfs"), append(config.Process.Env, config.Process.Args...)
+	return image{filepath.Join(bundle, "rootfs"), append(config.Process.Env, config.Process.Args...)}
 }
 
 // found makes the member port for the cluster, and the member bank, which it starts on this machine.
@@ -79,7 +84,7 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 		cluster: startCluster(bank), addressOf: map[string]string{}, metricsOf: map[string]string{},
 		running: map[string]*started{},
 	}
-	k.image, k.entry = k.unpackImage(deploy)
+	k.image = k.unpackImage(deploy)
 	port := found(bank)
 	for _, p := range port.Network().Processes() {
 		if strings.HasPrefix(p.Name, "port.") {
@@ -116,7 +121,8 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 	k.mu.Lock()
 	k.fewestNodes = 4
 	k.mu.Unlock()
-	k.run(helm + "2")
+	signers, rotateIntoSigners := k.signers(deploy, port, applySecrets)
+	k.run(helm + "2 -f " + signers)
 	k.run(deploy + "/helm/roll port")
 	k.mu.Lock()
 	if images := k.run(pods); strings.Count(images, "ferry:2") != len(k.addressOf) || k.fewestNodes != 3 {
@@ -131,13 +137,10 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 		keys = append(keys, key.String())
 	}
 	applySecrets()
-	k.mu.Lock()
-	for _, s := range k.running {
-		k.Must(k.project(s.pod))
-	}
-	k.mu.Unlock()
+	k.projectAll()
 	port.OK("admin", "rotate", "port", "--validators", strings.Join(keys, ","))
 	port.Eventually("call port/echo bank/echo --key second", "executed")
+	rotateIntoSigners()
 
 	t.Log("every pod is lost while the other member is down")
 	bank.Stop("bank.node0")

@@ -48,13 +48,17 @@ type pod struct {
 	}
 }
 
+// An image has the directory of its files, and the environment and program that it names.
+type image struct {
+	root  string
+	entry []string
+}
+
 // kubelet runs every pod that the API server has. A pod's address is that of its host in the network file.
 type kubelet struct {
 	*cluster
-	// image is the directory of the image's files, and entry the environment and program that it names.
-	image     string
-	entry     []string
-	addressOf map[string]string
+	image, signerImage image
+	addressOf          map[string]string
 	// metricsOf has each process's address for those, since the pods of one host share the other.
 	metricsOf map[string]string
 
@@ -66,7 +70,9 @@ type kubelet struct {
 
 type started struct {
 	pod
-	cmd     *exec.Cmd
+	cmd *exec.Cmd
+	// signer is nil unless the pod has that container.
+	signer  *exec.Cmd
 	ended   chan struct{}
 	metrics string
 	ready   bool
@@ -151,7 +157,7 @@ func (k *kubelet) launch(p pod) error {
 	if err := k.project(p); err != nil {
 		return err
 	}
-	if said, err := k.container(s, p.Spec.InitContainers[0]).CombinedOutput(); err != nil {
+	if said, err := k.container(s, k.image, p.Spec.InitContainers[0]).CombinedOutput(); err != nil {
 		return fmt.Errorf("the first container of %s: %w\n%s", name, err, said)
 	}
 	log, err := os.OpenFile(filepath.Join(k.dir, p.Metadata.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
@@ -159,13 +165,25 @@ func (k *kubelet) launch(p pod) error {
 		return err
 	}
 	defer log.Close()
-	s.cmd = k.container(s, p.Spec.Containers[0])
+	if len(p.Spec.Containers) > 1 {
+		s.signer = k.container(s, k.signerImage, p.Spec.Containers[1])
+		s.signer.Stderr = log
+		if err := s.signer.Start(); err != nil {
+			return err
+		}
+	}
+	s.cmd = k.container(s, k.image, p.Spec.Containers[0])
 	s.cmd.Stderr = log
 	if err := s.cmd.Start(); err != nil {
 		return err
 	}
 	k.running[p.Metadata.UID] = s
-	go func() { _ = s.cmd.Wait(); close(s.ended) }()
+	go func() {
+		defer close(s.ended)
+		if _ = s.cmd.Wait(); s.signer != nil {
+			_, _ = s.signer.Process.Kill(), s.signer.Wait()
+		}
+	}()
 	return nil
 }
 
@@ -203,13 +221,21 @@ func (k *kubelet) project(p pod) error {
 	return nil
 }
 
+func (k *kubelet) projectAll() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, s := range k.running {
+		k.Must(k.project(s.pod))
+	}
+}
+
 // container has a mount namespace of its own, a read-only root, and a new /dev/shm.
-func (k *kubelet) container(s *started, c container) *exec.Cmd {
+func (k *kubelet) container(s *started, of image, c container) *exec.Cmd {
 	root, user := filepath.Join(k.dir, "pods", s.Metadata.UID, "root"), s.Spec.SecurityContext
 	script := fmt.Sprintf("set -e; mkdir -p %s; cd %[1]s; mount -t tmpfs -o mode=755 root .; cd %[1]s\n"+
 		"cp -as %[2]s/. .\n"+
 		"for file in $(find . -type l); do rm $file; touch $file; mount --bind -o ro %[2]s/$file $file; done\n"+
-		"mkdir -p proc dev/shm; mount -t proc proc proc; mount -t tmpfs shm dev/shm\n", root, k.image)
+		"mkdir -p proc dev/shm; mount -t proc proc proc; mount -t tmpfs shm dev/shm\n", root, of.root)
 	var readOnly string
 	for _, m := range c.VolumeMounts {
 		v := s.Spec.Volumes[slices.IndexFunc(s.Spec.Volumes, func(v volume) bool { return v.Name == m.Name })]
@@ -224,13 +250,13 @@ func (k *kubelet) container(s *started, c container) *exec.Cmd {
 	}
 	script += readOnly + fmt.Sprintf(`mount -o remount,ro .; chroot=$(command -v chroot); program=%s
 		exec env -i $ENVIRONMENT $chroot --userspec %d:%d . $program "$@"`,
-		k.entry[len(k.entry)-1], user.RunAsUser, user.FSGroup)
+		of.entry[len(of.entry)-1], user.RunAsUser, user.FSGroup)
 	args := []string{"-c", script, "sh"}
 	for _, arg := range c.Args {
 		arg = strings.Replace(arg, "--metrics=:9400", "--metrics="+s.metrics, 1)
-		args = append(args, strings.Replace(arg, "listen=:", "listen="+k.addressOf[c.Args[1]]+":", 1))
+		args = append(args, strings.Replace(arg, "listen=:", "listen="+k.addressOf[s.Spec.Containers[0].Args[1]]+":", 1))
 	}
-	environment := slices.Clone(k.entry[:len(k.entry)-1])
+	environment := slices.Clone(of.entry[:len(of.entry)-1])
 	for _, variable := range c.Env {
 		environment = append(environment, variable.Name+"="+variable.Value)
 	}

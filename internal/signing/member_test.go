@@ -140,8 +140,13 @@ func TestSignersThatDieOrHangCostOnlyTime(t *testing.T) {
 
 	t.Log("one hangs, and another dies in its place")
 	m.Must(m.signers[0].Process.Signal(syscall.SIGSTOP))
-	m.Eventually("doctor", "port.node0")
-	progress()
+	m.Eventually("doctor", `not signing: ["port.node0"]`)
+	for range 16 {
+		progress()
+	}
+	if said, _, _ := m.Try("doctor"); strings.Contains(said, "slow archive: port.node0") {
+		t.Errorf("doctor blames the archive:\n%s", said)
+	}
 	m.Must(m.signers[0].Process.Signal(syscall.SIGCONT))
 	m.signers[1].Kill()
 	progress()
@@ -231,62 +236,62 @@ func TestEveryKeyIsReplacedInItsTokenUnderLoad(t *testing.T) {
 	m.Expect("member key port.node0", 1, "$FERRY_VALIDATOR_SIGNER must name")
 }
 
-// The copy has all that the node had, on a machine that remembers nothing. With a key in a file, it forks the ledger.
-func TestACopyOfANodeSignsNothingThatContradictsIt(t *testing.T) {
-	m := found(t, 1)
-	const node = "port.node0"
-	m.Stop("bank.node0", "bank.gateway0", "port.gateway0", node)
-	copies := t.TempDir()
-	dirs := []string{m.Layout.NodeData(node), m.Layout.ProcessKeys(node)}
+const lone = "port.node0"
+
+// startAlone starts a lone node with nothing that could tell it of a later block.
+func (m *member) startAlone() {
+	m.Start(lone)
+	m.Succeeds("proceed port --without bank")
+}
+
+// goBack lets a lone node make a change, and then puts a copy from before that in its place. The copy has all that the
+// node had, on a machine that remembers nothing.
+func (m *member) goBack() {
+	m.Stop("bank.node0", "bank.gateway0", "port.gateway0", lone)
+	copies, dirs := m.TempDir(), []string{m.Layout.NodeData(lone), m.Layout.ProcessKeys(lone)}
 	for i, dir := range dirs {
 		m.Must(exec.Command("cp", "-a", dir, fmt.Sprint(copies, "/", i)).Run())
 	}
-	startAlone := func() {
-		m.Start(node)
-		m.Succeeds("proceed port --without bank")
-	}
-	startAlone()
+	m.startAlone()
 	m.Succeeds("admin token create port one --services echo")
-	m.Stop(node)
+	m.Stop(lone)
 	for i, dir := range dirs {
 		m.Must(os.RemoveAll(dir))
 		m.Must(os.Rename(fmt.Sprint(copies, "/", i), dir))
 	}
-	m.OwnMemory = true
-	startAlone()
+	for _, trace := range testnet.Traces(m.Network().Ledger("port").Nodes[0].Key) {
+		m.Must(os.Remove(trace))
+	}
+}
+
+// With its key in a file, the copy forks the ledger.
+func TestACopyOfANodeSignsNothingThatContradictsIt(t *testing.T) {
+	m := found(t, 1)
+	m.goBack()
+	m.startAlone()
 	m.Expect("admin token create port two --services echo --wait 5s", 1)
-	m.awaitLog(node, "refused to sign twice", 1)
-	m.Stop(node)
+	m.awaitLog(lone, "refused to sign twice", 1)
+	m.Stop(lone)
 
 	t.Log("a signer of its own does not help it")
 	key := m.Network().Ledger("port").Validators[0].String()
 	first := m.signers[0]
 	m.maker.Kill()
 	m.maker = m.hsm.Signer("second", "validators").Start()
-	m.Expect("ledger "+node, 1, "another ferry-signer holds the key", "ferry-signer adopt "+key)
+	m.Expect("ledger "+lone, 1, "another ferry-signer holds the key", "ferry-signer adopt "+key)
 	m.maker.Run("adopt", key)
 	m.signers[0], m.maker = m.maker, first
-	m.Expect("ledger "+node, 1, "another ferry-signer holds the key")
-	startAlone()
+	m.Expect("ledger "+lone, 1, "another ferry-signer holds the key")
+	m.startAlone()
 	m.Succeeds("admin token create port three --services echo")
 }
 
 func TestARestoredLedgerSignsAgainInItsNextGeneration(t *testing.T) {
 	m := found(t, 1)
-	const node = "port.node0"
-	m.Stop("bank.node0", "bank.gateway0", "port.gateway0", node)
-	old := t.TempDir() + "/data"
-	m.Must(exec.Command("cp", "-a", m.Layout.NodeData(node), old).Run())
-	m.Start(node)
-	m.Succeeds("proceed port --without bank")
-	m.Succeeds("admin token create port lost --services echo")
-	m.Stop(node)
-	m.Must(os.RemoveAll(m.Layout.NodeData(node)))
-	m.Must(os.Rename(old, m.Layout.NodeData(node)))
-	m.Must(os.Remove(m.Layout.Watermark(node)))
+	m.goBack()
 	m.maker = m.signers[0]
 	m.OK("vouch", "port")
-	m.Start(node, "bank.node0")
+	m.startAlone()
 	m.Succeeds("admin token create port kept --services echo")
 }
 

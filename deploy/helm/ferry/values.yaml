@@ -27,6 +27,16 @@ proxy:
 # No two nodes are put in one domain of this kind, if the cluster has enough. They never share a machine.
 spreadOver: topology.kubernetes.io/zone
 
+# With an image from deploy/signer-image, each node has ferry-signer beside it. The Secret has the PIN, under the key `pin`.
+signer:
+  image: ""
+  module: ""
+  token: ""
+  pinSecret: ""
+  env: []
+  volumeMounts: []
+  resources: { requests: { cpu: 100m, memory: 64Mi } }
+
 # Each role takes the same settings. `args`, `volumes` and `volumeMounts` follow the chart's own.
 # `state` is a volume for all but a node's data.
 ledger:

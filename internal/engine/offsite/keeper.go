@@ -161,7 +161,9 @@ func (k *Keeper) secure(ctx context.Context, seat Seat, b Block, hopeless error)
 		k.tell(&k.waiting, reason)
 	})
 	defer func() {
-		k.config.Pace.note(time.Since(began))
+		if err := failure.Load(); err == nil || !errors.Is(*err, errUnsigned) {
+			k.config.Pace.note(time.Since(began))
+		}
 		if !overdue.Stop() {
 			<-done
 			k.tell(&k.waiting, "")

@@ -37,6 +37,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -125,8 +126,14 @@ func (f folder) signedBytes(domain string, digest route.Hash) []byte {
 func (f folder) vouch(ctx context.Context, key crypto.Signer, domain string, digest route.Hash) ([]byte, error) {
 	public := identity.Public(key)
 	signed, err := signature.By(ctx, key, f.signedBytes(domain, digest))
-	return append(public[:], signed...), err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnsigned, err)
+	}
+	return append(public[:], signed...), nil
 }
+
+// errUnsigned is no fault of the archive's.
+var errUnsigned = errors.New("the validator's key does not sign")
 
 func readVoucher(r *codec.Reader) voucher { return voucher{r.Hash(), r.Take(ed25519.SignatureSize)} }
 

@@ -140,7 +140,8 @@ func (a *Admin) checkValidators(
 				"nothing was sent: check the key, and start %s", hint.Some(seats.silent()))
 		default:
 			return hint.Next(fmt.Errorf("no node of ledger %s holds validator key %s", a.Ledger.Name, key),
-				"nothing was sent: give the key that `ferry member key NODE` printed on that node's machine")
+				"nothing was sent: give the key that `ferry member key NODE` printed on that node's machine, "+
+					"and see that any signer of that node runs")
 		}
 	}
 	if held, needed := seats.signers(next), quorum.Threshold(len(next)); held < needed {

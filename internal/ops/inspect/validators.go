@@ -100,7 +100,7 @@ func lostRedundancy(l *Ledger) Finding {
 	})
 	if down := uint64(len(seen.Idle) - len(running)); seen.Signing+down < seen.Total {
 		f.Problem += fmt.Sprintf("; running but not signing: %q", running)
-		f.Next = "read those nodes' logs: each needs a key of the present set, and a path to the others' " +
+		f.Next = "read those nodes' logs: each needs a working key of the present set, and a path to the others' " +
 			"consensus ports"
 	}
 	return f

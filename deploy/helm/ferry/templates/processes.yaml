@@ -3,6 +3,10 @@
 {{- range $p := .Values.processes }}
 {{- $settings := get $.Values $p.role }}
 {{- $isNode := eq $p.role "ledger" }}
+{{- $signer := $.Values.signer }}
+{{- $signs := and $isNode (or $signer.image $signer.module $signer.token $signer.pinSecret) }}
+{{- $socket := "/run/ferry-signer/socket" }}
+{{- $env := $signs | empty | ternary list (list (dict "name" "FERRY_VALIDATOR_SIGNER" "value" $socket)) }}
 {{- $keys := printf "/etc/ferry/keys/processes/%s" $p.name }}
 {{- $role := printf "%s\napp.kubernetes.io/component: %s" (include "ferry.release" $) $p.role }}
 ---
@@ -87,7 +91,7 @@ spec:
             {{- range $settings.args }}
             - {{ . | quote }}
             {{- end }}
-          env: {{ concat $proxy $settings.env | toJson }}
+          env: {{ concat $proxy $env $settings.env | toJson }}
           envFrom: {{ toJson $settings.envFrom }}
           ports:
             - { name: metrics, containerPort: 9400 }
@@ -112,7 +116,39 @@ spec:
             {{- range $settings.volumeMounts }}
             - {{ toJson . }}
             {{- end }}
+        {{- if $signs }}
+            - { name: signer, mountPath: {{ dir $socket }} }
+        - name: signer
+          image: {{ required "signer.image is not set" $signer.image | quote }}
+          args: [serve]
+          env:
+            - { name: FERRY_SIGNER_MODULE, value: {{ required "signer.module is not set" $signer.module | quote }} }
+            - name: FERRY_SIGNER_TOKEN
+              value: {{ required "signer.token is not set" $signer.token | replace "{node}" $p.object | quote }}
+            - { name: FERRY_SIGNER_PIN_FILE, value: /etc/ferry-signer/pin }
+            - { name: FERRY_SIGNER_STATE, value: /var/lib/ferry-signer }
+            - { name: FERRY_SIGNER_SOCKET, value: {{ $socket }} }
+            {{- range $signer.env }}
+            - {{ toJson . }}
+            {{- end }}
+          resources: {{ toJson $signer.resources }}
+          {{- include "ferry.confined" $ | nindent 10 }}
+          volumeMounts:
+            - { name: signer, mountPath: {{ dir $socket }} }
+            - { name: state, mountPath: /var/lib/ferry-signer, subPath: signer }
+            - { name: pin, mountPath: /etc/ferry-signer, readOnly: true }
+            {{- range $signer.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
+        {{- end }}
       volumes:
+        {{- if $signs }}
+        - { name: signer, emptyDir: {} }
+        - name: pin
+          secret:
+            secretName: {{ required "signer.pinSecret is not set" $signer.pinSecret | replace "{node}" $p.object | quote }}
+            defaultMode: 288
+        {{- end }}
         {{- range $settings.volumes }}
         - {{ toJson . }}
         {{- end }}
