@@ -290,7 +290,7 @@ func TestARestoredLedgerSignsAgainInItsNextGeneration(t *testing.T) {
 	m := found(t, 1)
 	m.goBack()
 	m.maker = m.signers[0]
-	m.OK("vouch", "port")
+	m.OK("vouch", "port", "--old-validators-gone")
 	m.startAlone()
 	m.Succeeds("admin token create port kept --services echo")
 }
