@@ -34,7 +34,7 @@ func main() {
 		Use: "ferry-signer", Short: "Sign for ferry with the keys of a PKCS#11 token", SilenceUsage: true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	serve := &cobra.Command{Use: "serve", Short: "Serve the token's keys on a socket", Args: cobra.NoArgs, RunE: s.serve}
+	serve := &cobra.Command{Use: "serve", Short: "Serve the keys on a socket", Args: cobra.NoArgs, RunE: s.serve}
 	file := &cobra.Command{
 		Use: "file admin|validator KEY", Short: "Print the file by which ferry knows a key that the token has already",
 		Args: cobra.ExactArgs(2), RunE: s.file,

@@ -251,10 +251,10 @@ func (k *kubelet) container(s *started, of image, c container) *exec.Cmd {
 	script += readOnly + fmt.Sprintf(`mount -o remount,ro .; chroot=$(command -v chroot); program=%s
 		exec env -i $ENVIRONMENT $chroot --userspec %d:%d . $program "$@"`,
 		of.entry[len(of.entry)-1], user.RunAsUser, user.FSGroup)
-	args := []string{"-c", script, "sh"}
+	args, host := []string{"-c", script, "sh"}, k.addressOf[s.Spec.Containers[0].Args[1]]
 	for _, arg := range c.Args {
 		arg = strings.Replace(arg, "--metrics=:9400", "--metrics="+s.metrics, 1)
-		args = append(args, strings.Replace(arg, "listen=:", "listen="+k.addressOf[s.Spec.Containers[0].Args[1]]+":", 1))
+		args = append(args, strings.Replace(arg, "listen=:", "listen="+host+":", 1))
 	}
 	environment := slices.Clone(of.entry[:len(of.entry)-1])
 	for _, variable := range c.Env {

@@ -112,7 +112,8 @@ func (t *Token) Generate(label string) (key identity.PublicKey, _ error) {
 			return append(more,
 				attribute(pkcs11.CKA_TOKEN, true), attribute(pkcs11.CKA_ID, id), attribute(pkcs11.CKA_LABEL, label))
 		}
-		public, _, err := t.module.GenerateKeyPair(t.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(edwardsPair, nil)},
+		public, _, err := t.module.GenerateKeyPair(t.session,
+			[]*pkcs11.Mechanism{pkcs11.NewMechanism(edwardsPair, nil)},
 			both(attribute(pkcs11.CKA_EC_PARAMS, curve), attribute(pkcs11.CKA_VERIFY, true)),
 			both(attribute(pkcs11.CKA_SIGN, true), attribute(pkcs11.CKA_PRIVATE, true),
 				attribute(pkcs11.CKA_SENSITIVE, true), attribute(pkcs11.CKA_EXTRACTABLE, false)))

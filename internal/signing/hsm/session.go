@@ -78,9 +78,8 @@ func (t *Token) findSlot() (uint, error) {
 		}
 	}
 	if len(found) != 1 {
-		return 0, errors.Join(
-			fmt.Errorf("--token %s: the module has %d tokens with that label, beside %q", t.config.Label, len(found), labels),
-			err)
+		return 0, errors.Join(fmt.Errorf("--token %s: the module has %d tokens with that label, beside %q",
+			t.config.Label, len(found), labels), err)
 	}
 	return found[0], nil
 }

@@ -59,7 +59,8 @@ func New(t testing.TB, labels ...string) *HSM {
 	h.must(errors.Join(os.Mkdir(h.Dir+"/tokens", 0o700), os.WriteFile(h.Dir+"/pin", []byte(PIN+"\r\n"), 0o600),
 		os.WriteFile(h.Dir+"/conf", []byte("directories.tokendir = "+h.Dir+"/tokens\n"), 0o644)))
 	for _, label := range labels {
-		cmd := exec.Command("softhsm2-util", "--init-token", "--free", "--label", label, "--pin", PIN, "--so-pin", "1"+PIN)
+		cmd := exec.Command("softhsm2-util", "--init-token", "--free", "--label", label,
+			"--pin", PIN, "--so-pin", "1"+PIN)
 		cmd.Env = append(os.Environ(), "SOFTHSM2_CONF="+h.Dir+"/conf")
 		h.run(cmd)
 	}

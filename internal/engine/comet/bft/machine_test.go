@@ -251,7 +251,8 @@ func TestSignerNeverContradictsAnEarlierLife(t *testing.T) {
 	if err := kept.last.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if again := c.signer(t, dir, self).LastVotes(t.Context(), 10); fmt.Sprint(again) != fmt.Sprint([]decide.Vote{earlier, later}) {
+	again := c.signer(t, dir, self).LastVotes(t.Context(), 10)
+	if fmt.Sprint(again) != fmt.Sprint([]decide.Vote{earlier, later}) {
 		t.Errorf("after its precommit it cast %v, not both votes of the round", again)
 	}
 
