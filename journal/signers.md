@@ -45,6 +45,8 @@ It allows any place that contradicts nothing within 256 heights, since a node th
 
 A lone call from four validators with off-site blocks to a simulated ledger, in milliseconds. Each figure is the median of 15 `ferry call`s, with the command's own start. The delay was a sleep in the signer.
 
-FIGURES
+| | Key in a file | SoftHSM | +5 ms | +30 ms | +120 ms |
+|---|---|---|---|---|---|
+| Four shared cores, at a load of 60 to 100 | 317 | 297 | 301 | 419 | 2,074 |
 
 No real HSM was tried. Modules that cannot change a label, or have no Ed25519, will not do.
