@@ -163,7 +163,7 @@ func (b *ballotBox) learn(d delivery) {
 func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	for {
+	for listedAt := (time.Time{}); ; {
 		select {
 		case <-busy:
 		case <-ctx.Done():
@@ -177,11 +177,16 @@ func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal)
 			if time.Since(since) < signAfter {
 				continue
 			}
+			req := &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{sign}}
+			// A list may be long, and matters only once a run is slow.
+			if min(time.Since(since), time.Since(listedAt)) >= txn.SignEvery {
+				req.Hands, listedAt = w.listHands(), time.Now()
+			}
 			sending.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, defaultPatience)
 				defer cancel()
 				// One that fails is not worth repeating, since the next is due.
-				_, _ = gateway.Vote(ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{sign}})
+				_, _ = gateway.Vote(ctx, req)
 			})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -111,4 +112,24 @@ func (w *work) unfinished() (runs []*ferryv1.UnfinishedRun) {
 		runs = append(runs, run)
 	}
 	return runs
+}
+
+func (w *work) setInVote(j *job, since time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	j.inVote = since
+}
+
+// listHands returns the runs that Vote has. A job that has a hand may still be waiting for Commit.
+func (w *work) listHands() *ferryv1.Hands {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	hands := new(ferryv1.Hands)
+	for _, j := range w.inHand {
+		if !j.inVote.IsZero() {
+			heldMs := uint64(time.Since(j.inVote).Milliseconds())
+			hands.Runs = append(hands.Runs, &ferryv1.RunInHand{Pair: j.Pair, Index: j.first, HeldMs: heldMs})
+		}
+	}
+	return hands
 }

@@ -25,7 +25,8 @@ type job struct {
 	*ferryv1.Run
 	pair        pairName
 	first, last uint64
-	came        time.Time
+	// inVote is when Vote got the run, or zero while it does not have it.
+	came, inVote time.Time
 	// number is its place among all the runs that have come.
 	number uint64
 	// ctx ends when the run is void or has its votes, and voted says which.
@@ -245,7 +246,9 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	if j.Early {
 		part.Round ^= txn.EarlyMark // Only the ballot needs that, and a handler may compare rounds.
 	}
+	w.setInVote(j, time.Now())
 	w.handle(func() { votes, err = w.Vote(ctx, part) })
+	w.setInVote(j, time.Time{})
 	if err == nil && (len(votes) == 0 || len(votes) > len(part.Offers)) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(part.Offers))
 	}

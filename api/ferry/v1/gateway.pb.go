@@ -4301,8 +4301,10 @@ func (x *Ballot) GetDropped() bool {
 }
 
 type VoteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ballots       []*Ballot              `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ballots []*Ballot              `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	// Beside a heartbeat, for a stream that states its `concurrency`. A run that is not listed uses up no stall limit.
+	Hands         *Hands `protobuf:"bytes,2,opt,name=hands,proto3" json:"hands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4344,6 +4346,119 @@ func (x *VoteRequest) GetBallots() []*Ballot {
 	return nil
 }
 
+func (x *VoteRequest) GetHands() *Hands {
+	if x != nil {
+		return x.Hands
+	}
+	return nil
+}
+
+// Hands has all the runs that a worker is at work on.
+type Hands struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*RunInHand           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hands) Reset() {
+	*x = Hands{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hands) ProtoMessage() {}
+
+func (x *Hands) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hands.ProtoReflect.Descriptor instead.
+func (*Hands) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Hands) GetRuns() []*RunInHand {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RunInHand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	// The run's first call that has no vote yet, and how long the worker has been at it.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	HeldMs        uint64 `protobuf:"varint,3,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunInHand) Reset() {
+	*x = RunInHand{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunInHand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunInHand) ProtoMessage() {}
+
+func (x *RunInHand) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunInHand.ProtoReflect.Descriptor instead.
+func (*RunInHand) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *RunInHand) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *RunInHand) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RunInHand) GetHeldMs() uint64 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
 // VoteResponse comes once the votes are in finalized blocks. Only Verdicts tells what was decided.
 //
 // For the runs of a stream that states its `concurrency` it comes, with no height, as soon as that stream's gateway has
@@ -4359,7 +4474,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4486,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4499,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -4420,7 +4535,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4547,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4560,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -4509,7 +4624,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4636,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4649,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -4564,7 +4679,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4691,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4704,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -4621,7 +4736,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4748,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4761,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 type DisbandRequest struct {
@@ -4658,7 +4773,7 @@ type DisbandRequest struct {
 
 func (x *DisbandRequest) Reset() {
 	*x = DisbandRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4785,7 @@ func (x *DisbandRequest) String() string {
 func (*DisbandRequest) ProtoMessage() {}
 
 func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4798,7 @@ func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandRequest.ProtoReflect.Descriptor instead.
 func (*DisbandRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DisbandRequest) GetService() string {
@@ -4703,7 +4818,7 @@ type DisbandResponse struct {
 
 func (x *DisbandResponse) Reset() {
 	*x = DisbandResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4830,7 @@ func (x *DisbandResponse) String() string {
 func (*DisbandResponse) ProtoMessage() {}
 
 func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4843,7 @@ func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandResponse.ProtoReflect.Descriptor instead.
 func (*DisbandResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DisbandResponse) GetHeight() uint64 {
@@ -4749,7 +4864,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4876,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4889,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4799,7 +4914,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4926,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4939,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{64}
 }
 
 type VerdictsRequest struct {
@@ -4839,7 +4954,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +4966,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4979,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{63}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4901,7 +5016,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +5028,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5041,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{64}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4992,7 +5107,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5119,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5132,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{65}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -5457,9 +5572,16 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
 	"\x05votes\x18\x03 \x03(\v2\x0e.ferry.v1.VoteR\x05votes\x12\x18\n" +
-	"\adropped\x18\x04 \x01(\bR\adropped\"9\n" +
+	"\adropped\x18\x04 \x01(\bR\adropped\"`\n" +
 	"\vVoteRequest\x12*\n" +
-	"\aballots\x18\x01 \x03(\v2\x10.ferry.v1.BallotR\aballots\":\n" +
+	"\aballots\x18\x01 \x03(\v2\x10.ferry.v1.BallotR\aballots\x12%\n" +
+	"\x05hands\x18\x02 \x01(\v2\x0f.ferry.v1.HandsR\x05hands\"0\n" +
+	"\x05Hands\x12'\n" +
+	"\x04runs\x18\x01 \x03(\v2\x13.ferry.v1.RunInHandR\x04runs\"^\n" +
+	"\tRunInHand\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
+	"\aheld_ms\x18\x03 \x01(\x04R\x06heldMs\":\n" +
 	"\fVoteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04void\x18\x02 \x01(\rR\x04void\"\xf3\x01\n" +
@@ -5599,7 +5721,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: ferry.v1.Encoding
 	(Cause)(0),                    // 1: ferry.v1.Cause
@@ -5659,54 +5781,56 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*Vote)(nil),                  // 55: ferry.v1.Vote
 	(*Ballot)(nil),                // 56: ferry.v1.Ballot
 	(*VoteRequest)(nil),           // 57: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),          // 58: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),       // 59: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),      // 60: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),        // 61: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),       // 62: ferry.v1.AppliedResponse
-	(*DisbandRequest)(nil),        // 63: ferry.v1.DisbandRequest
-	(*DisbandResponse)(nil),       // 64: ferry.v1.DisbandResponse
-	(*ReportRequest)(nil),         // 65: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),        // 66: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),       // 67: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 68: ferry.v1.VerdictsResponse
-	(*Decision)(nil),              // 69: ferry.v1.Decision
-	(*structpb.Value)(nil),        // 70: google.protobuf.Value
-	(*Attachment)(nil),            // 71: ferry.v1.Attachment
-	(*Pair)(nil),                  // 72: ferry.v1.Pair
-	(Verdict)(0),                  // 73: ferry.v1.Verdict
-	(Reason)(0),                   // 74: ferry.v1.Reason
-	(*Parent)(nil),                // 75: ferry.v1.Parent
-	(*Deal)(nil),                  // 76: ferry.v1.Deal
-	(*CallStatus)(nil),            // 77: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 78: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 79: ferry.v1.PendingCall
+	(*Hands)(nil),                 // 58: ferry.v1.Hands
+	(*RunInHand)(nil),             // 59: ferry.v1.RunInHand
+	(*VoteResponse)(nil),          // 60: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),       // 61: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),      // 62: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),        // 63: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),       // 64: ferry.v1.AppliedResponse
+	(*DisbandRequest)(nil),        // 65: ferry.v1.DisbandRequest
+	(*DisbandResponse)(nil),       // 66: ferry.v1.DisbandResponse
+	(*ReportRequest)(nil),         // 67: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),        // 68: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),       // 69: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 70: ferry.v1.VerdictsResponse
+	(*Decision)(nil),              // 71: ferry.v1.Decision
+	(*structpb.Value)(nil),        // 72: google.protobuf.Value
+	(*Attachment)(nil),            // 73: ferry.v1.Attachment
+	(*Pair)(nil),                  // 74: ferry.v1.Pair
+	(Verdict)(0),                  // 75: ferry.v1.Verdict
+	(Reason)(0),                   // 76: ferry.v1.Reason
+	(*Parent)(nil),                // 77: ferry.v1.Parent
+	(*Deal)(nil),                  // 78: ferry.v1.Deal
+	(*CallStatus)(nil),            // 79: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 80: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 81: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	70,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	72,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	71,  // 2: ferry.v1.Call.attachments:type_name -> ferry.v1.Attachment
-	70,  // 3: ferry.v1.Leg.json:type_name -> google.protobuf.Value
-	71,  // 4: ferry.v1.Leg.attachments:type_name -> ferry.v1.Attachment
+	73,  // 2: ferry.v1.Call.attachments:type_name -> ferry.v1.Attachment
+	72,  // 3: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	73,  // 4: ferry.v1.Leg.attachments:type_name -> ferry.v1.Attachment
 	1,   // 5: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,   // 6: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,   // 7: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,   // 8: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	72,  // 9: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	73,  // 10: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	74,  // 11: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	70,  // 12: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	75,  // 13: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	76,  // 14: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
-	71,  // 15: ferry.v1.Outcome.result_attachments:type_name -> ferry.v1.Attachment
-	72,  // 16: ferry.v1.EarlyVerdict.pair:type_name -> ferry.v1.Pair
-	73,  // 17: ferry.v1.EarlyVerdict.verdict:type_name -> ferry.v1.Verdict
-	74,  // 18: ferry.v1.EarlyVerdict.reason:type_name -> ferry.v1.Reason
-	70,  // 19: ferry.v1.EarlyVerdict.json:type_name -> google.protobuf.Value
+	74,  // 9: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	75,  // 10: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	76,  // 11: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	72,  // 12: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	77,  // 13: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	78,  // 14: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	73,  // 15: ferry.v1.Outcome.result_attachments:type_name -> ferry.v1.Attachment
+	74,  // 16: ferry.v1.EarlyVerdict.pair:type_name -> ferry.v1.Pair
+	75,  // 17: ferry.v1.EarlyVerdict.verdict:type_name -> ferry.v1.Verdict
+	76,  // 18: ferry.v1.EarlyVerdict.reason:type_name -> ferry.v1.Reason
+	72,  // 19: ferry.v1.EarlyVerdict.json:type_name -> google.protobuf.Value
 	0,   // 20: ferry.v1.EarlyVerdictsRequest.encoding:type_name -> ferry.v1.Encoding
 	9,   // 21: ferry.v1.EarlyVerdictsResponse.verdicts:type_name -> ferry.v1.EarlyVerdict
 	4,   // 22: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	72,  // 23: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	74,  // 23: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	8,   // 24: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	9,   // 25: ferry.v1.CallResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
 	4,   // 26: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
@@ -5716,124 +5840,127 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	7,   // 30: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	16,  // 31: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	20,  // 32: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	77,  // 33: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	72,  // 34: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	79,  // 33: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	74,  // 34: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,   // 35: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	77,  // 36: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	70,  // 37: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	79,  // 36: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	72,  // 37: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
 	9,   // 38: ferry.v1.LookupResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
-	77,  // 39: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	77,  // 40: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	79,  // 39: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	79,  // 40: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	27,  // 41: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 42: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	8,   // 43: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	27,  // 44: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	73,  // 45: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	75,  // 45: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	27,  // 46: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	32,  // 47: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	27,  // 48: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	72,  // 49: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	73,  // 50: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	74,  // 51: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	75,  // 52: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	76,  // 53: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	78,  // 54: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	79,  // 55: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	72,  // 56: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	70,  // 57: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	70,  // 58: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	70,  // 59: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	74,  // 49: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	75,  // 50: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	76,  // 51: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	77,  // 52: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	78,  // 53: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	80,  // 54: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	81,  // 55: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	74,  // 56: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	72,  // 57: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	72,  // 58: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	72,  // 59: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
 	27,  // 60: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 61: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
 	45,  // 62: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
 	27,  // 63: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	70,  // 64: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	72,  // 65: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	78,  // 66: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	72,  // 64: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	74,  // 65: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	80,  // 66: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,   // 67: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
 	51,  // 68: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
 	51,  // 69: ferry.v1.OffersRequest.outlived:type_name -> ferry.v1.UnfinishedRun
-	72,  // 70: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	74,  // 70: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
 	53,  // 71: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
 	56,  // 72: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	72,  // 73: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	74,  // 73: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
 	54,  // 74: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	70,  // 75: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	76,  // 76: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	71,  // 77: ferry.v1.Offer.attachments:type_name -> ferry.v1.Attachment
-	70,  // 78: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	71,  // 79: ferry.v1.Vote.attachments:type_name -> ferry.v1.Attachment
-	72,  // 80: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	72,  // 75: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	78,  // 76: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	73,  // 77: ferry.v1.Offer.attachments:type_name -> ferry.v1.Attachment
+	72,  // 78: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	73,  // 79: ferry.v1.Vote.attachments:type_name -> ferry.v1.Attachment
+	74,  // 80: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
 	55,  // 81: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
 	56,  // 82: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	72,  // 83: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	70,  // 84: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	71,  // 85: ferry.v1.CompleteRequest.attachments:type_name -> ferry.v1.Attachment
-	27,  // 86: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	27,  // 87: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 88: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	69,  // 89: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	27,  // 90: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	72,  // 91: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	73,  // 92: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	74,  // 93: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	70,  // 94: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	70,  // 95: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	71,  // 96: ferry.v1.Decision.attachments:type_name -> ferry.v1.Attachment
-	71,  // 97: ferry.v1.Decision.result_attachments:type_name -> ferry.v1.Attachment
-	12,  // 98: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	14,  // 99: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	18,  // 100: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	21,  // 101: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	23,  // 102: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	25,  // 103: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	28,  // 104: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	10,  // 105: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
-	30,  // 106: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	35,  // 107: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	33,  // 108: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	37,  // 109: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	39,  // 110: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	41,  // 111: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	43,  // 112: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	46,  // 113: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	48,  // 114: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	50,  // 115: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	57,  // 116: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	59,  // 117: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	67,  // 118: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	61,  // 119: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	63,  // 120: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
-	65,  // 121: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	13,  // 122: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	15,  // 123: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	19,  // 124: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	22,  // 125: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	24,  // 126: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	26,  // 127: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	29,  // 128: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	11,  // 129: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
-	31,  // 130: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	36,  // 131: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	34,  // 132: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	38,  // 133: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	40,  // 134: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	42,  // 135: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	44,  // 136: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	47,  // 137: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	49,  // 138: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	52,  // 139: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	58,  // 140: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	60,  // 141: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	68,  // 142: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	62,  // 143: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	64,  // 144: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
-	66,  // 145: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	122, // [122:146] is the sub-list for method output_type
-	98,  // [98:122] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	58,  // 83: ferry.v1.VoteRequest.hands:type_name -> ferry.v1.Hands
+	59,  // 84: ferry.v1.Hands.runs:type_name -> ferry.v1.RunInHand
+	74,  // 85: ferry.v1.RunInHand.pair:type_name -> ferry.v1.Pair
+	74,  // 86: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	72,  // 87: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	73,  // 88: ferry.v1.CompleteRequest.attachments:type_name -> ferry.v1.Attachment
+	27,  // 89: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	27,  // 90: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 91: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	71,  // 92: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	27,  // 93: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	74,  // 94: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	75,  // 95: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	76,  // 96: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	72,  // 97: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	72,  // 98: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	73,  // 99: ferry.v1.Decision.attachments:type_name -> ferry.v1.Attachment
+	73,  // 100: ferry.v1.Decision.result_attachments:type_name -> ferry.v1.Attachment
+	12,  // 101: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	14,  // 102: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	18,  // 103: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	21,  // 104: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	23,  // 105: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	25,  // 106: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	28,  // 107: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	10,  // 108: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
+	30,  // 109: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	35,  // 110: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	33,  // 111: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	37,  // 112: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	39,  // 113: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	41,  // 114: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	43,  // 115: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	46,  // 116: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	48,  // 117: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	50,  // 118: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	57,  // 119: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	61,  // 120: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	69,  // 121: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	63,  // 122: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	65,  // 123: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	67,  // 124: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	13,  // 125: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	15,  // 126: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	19,  // 127: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	22,  // 128: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	24,  // 129: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	26,  // 130: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	29,  // 131: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	11,  // 132: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
+	31,  // 133: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	36,  // 134: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	34,  // 135: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	38,  // 136: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	40,  // 137: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	42,  // 138: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	44,  // 139: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	47,  // 140: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	49,  // 141: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	52,  // 142: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	60,  // 143: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	62,  // 144: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	70,  // 145: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	64,  // 146: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	66,  // 147: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	68,  // 148: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	125, // [125:149] is the sub-list for method output_type
+	101, // [101:125] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -5842,14 +5969,14 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
-	file_ferry_v1_gateway_proto_msgTypes[65].OneofWrappers = []any{}
+	file_ferry_v1_gateway_proto_msgTypes[67].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -68,6 +68,8 @@ type handed struct {
 	// begun is zero while the run waits. carrying is the desk's at that time.
 	sent, begun time.Time
 	carrying    time.Duration
+	// listed says that the worker's last list of its runs in hand had this one.
+	listed bool
 	// told is the last round and index that the ledger was told are in hand.
 	told [2]uint64
 	// outvoted is the last call that was decided by a vote which the desk has not seen.

@@ -71,7 +71,7 @@ func (s *stream) look(now time.Time) (busy bool) {
 	owed, gap := now.Sub(d.owedSince), s.stallLimit/signsPerLimit
 	// Calls that were waiting when the stream began may be about to stall.
 	due := s.signedAt.IsZero() && s.speaks() || owed >= gap && now.Sub(s.signedAt) >= gap
-	if due && (owed < s.stallLimit || s.isFinishing(now)) {
+	if due && (owed < s.stallLimit || s.isFinishing(now) || s.isAtListedCall(now)) {
 		signs, s.signedAt = append(signs, s.sign(d.runs[0].pair)), now
 	}
 	s.post(signs...)

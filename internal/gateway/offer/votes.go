@@ -195,7 +195,9 @@ func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began tim
 		return nil, cause.Error(failure)
 	}
 	if len(p.own) > 0 {
-		p.own[0].stream.carried(proto.Size(req), began)
+		if p.own[0].stream.carried(proto.Size(req), began); req.Hands != nil {
+			p.own[0].stream.takeHands(req.Hands)
+		}
 	}
 	holding, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()

@@ -1,0 +1,44 @@
+package offer
+
+import (
+	"slices"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// The order of runs only shows that a worker could have begun one. A heartbeat may list those that it has, and for how
+// long. No other is then timed (W6). See journal/calls-in-hand.md.
+
+// takeHands sets the clock of each run by a worker's list. If the worker then falls silent, the clocks run on.
+func (d *desk) takeHands(hands *ferryv1.Hands, now time.Time) {
+	type call struct {
+		from  caller
+		index uint64
+	}
+	listed := make(map[call]uint64, min(len(hands.Runs), d.concurrency))
+	for _, run := range hands.Runs[:min(len(hands.Runs), d.concurrency)] {
+		listed[call{callerOf(run.Pair), run.Index}] = run.HeldMs
+	}
+	for _, h := range d.inHand() {
+		var heldMs uint64
+		heldMs, h.listed = listed[call{h.pair.from, h.open[0]}]
+		heldMs = min(heldMs, uint64(max(now.Sub(h.sent).Milliseconds(), 0)))
+		h.begun, h.carrying = now.Add(-time.Duration(heldMs)*time.Millisecond), d.carrying
+	}
+}
+
+func (s *stream) takeHands(hands *ferryv1.Hands) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.desk != nil {
+		s.desk.takeHands(hands, time.Now())
+	}
+}
+
+// isAtListedCall reports whether the worker says that it is at a call, which has time left.
+func (s *stream) isAtListedCall(now time.Time) bool {
+	return slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool {
+		return h.listed && s.counts(h) && s.desk.held(h, now) < s.stallLimit
+	})
+}
