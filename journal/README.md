@@ -47,6 +47,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [early-verdicts](early-verdicts.md): telling an app the verdict after two blocks.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
+- [calls-in-hand](calls-in-hand.md): heartbeats list the calls in hand, and why credits did not replace the order of runs.
 - [kept-pairs](kept-pairs.md): a copy that is taken up by slow calls keeps their pairs, and its others move on.
 - [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
