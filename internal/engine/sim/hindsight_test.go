@@ -25,7 +25,7 @@ func TestALaterBlockKeepsAnEmptyLedgerFromItsGenesisOrStopsIt(t *testing.T) {
 	must(t, err)
 	var down atomic.Bool
 	ask := func(context.Context, hindsight.Tip) ([][]byte, error) {
-		if down.Swap(false) {
+		if down.Load() {
 			return nil, os.ErrDeadlineExceeded
 		}
 		return [][]byte{seen}, nil
@@ -34,7 +34,12 @@ func TestALaterBlockKeepsAnEmptyLedgerFromItsGenesisOrStopsIt(t *testing.T) {
 	for _, want := range []string{"is empty", "ends at block"} {
 		f.inMemory(vfs.NewMem())
 		want = "the archive holds an attestation of block 1048576, and this data " + want
-		if err := f.serve().wait(); err == nil || !strings.Contains(err.Error(), want) {
+		s := f.serve()
+		if down.Load() { // The archive comes back once the ledger has begun.
+			s.follow(t, 1, func(*ledgerv1.Block) bool { return true })
+			down.Store(false)
+		}
+		if err := s.wait(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Fatalf("got %v, want %q", err, want)
 		}
 		down.Store(true)
