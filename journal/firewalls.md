@@ -45,3 +45,7 @@ Such a caller now counts as idle at the front.
 | A new connection | 1.41 to 1.58 ms | 1.82 to 1.88 ms |
 | A round trip | 21 to 23 µs | 40 to 41 µs |
 | Bulk, each way at once | 534 to 592 MB/s | 398 to 497 MB/s |
+
+In one run, a network made by 0.6.0 had one member upgraded and moved behind a front while it ran. The other stayed on 0.6.0. Calls went both ways, and both doctors found nothing.
+A stranger then opened 8,604 connections in 25 s and held them: a third silent, a third with most of a hello, and a third with a whole handshake. The front levelled off at 3,087 open files, and its peak memory went from 80 to 217 MiB.
+Twenty calls and twenty runs of the other member's `doctor`, which dials afresh, all succeeded meanwhile.

@@ -40,7 +40,10 @@ func (s server) only(cfg *pgx.ConnConfig, lookup pgconn.LookupFunc) *pgx.ConnCon
 		cfg.Host, cfg.Port, cfg.TLSConfig, cfg.Fallbacks = s.host, s.port, own[0].TLSConfig, own[1:]
 		if cfg.LookupFunc = lookup; s.isProxied() {
 			cfg.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
-			cfg.DialFunc = new(dial.Dialer).DialContext
+			// To cancel a statement, the library dials the other end of its socket, which is the proxy.
+			cfg.DialFunc = func(ctx context.Context, network, _ string) (net.Conn, error) {
+				return new(dial.Dialer).DialContext(ctx, network, s.address())
+			}
 		}
 	}
 	return cfg
@@ -48,9 +51,9 @@ func (s server) only(cfg *pgx.ConnConfig, lookup pgconn.LookupFunc) *pgx.ConnCon
 
 func (s server) isSocket() bool { return strings.HasPrefix(s.host, "/") }
 
-func (s server) isProxied() bool {
-	return !s.isSocket() && dial.Proxied(net.JoinHostPort(s.host, strconv.Itoa(int(s.port))))
-}
+func (s server) address() string { return net.JoinHostPort(s.host, strconv.Itoa(int(s.port))) }
+
+func (s server) isProxied() bool { return !s.isSocket() && dial.Proxied(s.address()) }
 
 // addresses returns the host's present ones, beginning with that which has answered.
 func (s server) addresses(ctx context.Context, host string) (texts []string, _ error) {
