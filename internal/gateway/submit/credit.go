@@ -112,8 +112,9 @@ func callsIn(span time.Duration, rate float64) int {
 
 // enter counts a call in.
 func (f *flow) enter(size int, now time.Time) {
-	// An idle flow has heard no more grants to rise by.
+	// An idle flow has kept up, and has heard no more grants to rise by.
 	if f.open == 0 {
+		f.keptUp = now
 		f.follow(f.grant.stated, now)
 	}
 	f.open++

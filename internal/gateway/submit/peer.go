@@ -76,7 +76,7 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 	maps.DeleteFunc(p.callees, func(_ string, callee *remoteFlow) bool {
 		unnamed := !callee.heard.Equal(now)
 		if unnamed {
-			callee.grant = p.grant
+			callee.grant, callee.keptUp = p.grant, now
 			callee.hear(event.Queue{}, now, limits)
 		}
 		return unnamed && callee.unsaved == 0 && now.Sub(callee.moved) > calleeMemory

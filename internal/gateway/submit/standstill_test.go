@@ -163,3 +163,20 @@ func TestASlowSourceDoesNotBlameItsPeerR30(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietTimeDoesNotCountAsPartOfAStandstillR30(t *testing.T) {
+	for _, rate := range []float64{10, 100} {
+		d := newDistant(t, 0)
+		s := &sound{model: d.model, random: d.random, room: 10 * rate}
+		s.callee, s.way = "", 600*time.Millisecond
+		s.carry(10*time.Second, rate, standstill{})
+		s.carry(time.Minute, 0, standstill{})
+		s.carry(2*time.Second, rate, standstill{peer: true})
+		s.room = rate / 10
+		s.carry(2*time.Second, rate, standstill{})
+		s.room = 10 * rate
+		if s.carry(10*time.Second, rate, standstill{}); len(s.refused) > 0 {
+			t.Errorf("at %v calls a second, %v were refused: %s", rate, s.refused, s.refusal.Message)
+		}
+	}
+}
