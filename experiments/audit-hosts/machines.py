@@ -73,7 +73,7 @@ def plan(program: str, blocks: dict[str, tuple[int, int]], archive: str) -> None
         parts = text.split("[[ledgers]]")
         for name, (ms, steps) in blocks.items():
             n = next(n for n, part in enumerate(parts) if f"\nname = '{name}'\n" in part)
-            parts[n] = parts[n].replace("block_ms = 500\n", f"block_ms = {ms}\n")
+            parts[n] = re.sub(r"block_ms = \d+\n", f"block_ms = {ms}\n", parts[n], count=1)
             parts[n] = parts[n].replace("block_steps = 20000\n", f"block_steps = {steps}\n")
         path.write_text("[[ledgers]]".join(parts))
     network = tomllib.loads(Path("net/network.toml").read_text())

@@ -344,6 +344,11 @@ func TestBrokenHistories(t *testing.T) {
 		{"a prompt and empty route pushes back", "load", "nothing was late", func(s sample) {
 			s.refuseAtRest(ferryv1.Cause_CAUSE_BACKPRESSURE)
 		}},
+		{"a prompt callee is called slow", "load", "nothing was late", func(s sample) {
+			s.refuseAtRest(ferryv1.Cause_CAUSE_BACKPRESSURE)
+			a := &s.Attempts[len(s.Attempts)-1]
+			a.Message = a.Pair.To + " is answering more slowly than it is called"
+		}},
 		{"a delivery is not as documented", "R10", "with a flaw", func(s sample) { s.Fetches[0].Flaw = "its hash" }},
 		{"a finalized write changes", "R11", "is gone", func(s sample) {
 			s.ledger().Live.Books[history.Till].Entries[3].Height++

@@ -22,6 +22,7 @@ const (
 
 // checkLoad wants a ground for each refusal for load: a window that is filling up, a disk or a handler that the
 // refusal names, or a late call just before. That must be on the refusing ledger or, for backpressure, on its route.
+// A refusal that names a callee may also have a late call to that callee.
 func (j *court) checkLoad() {
 	delays := j.delays()
 	for i := range j.Attempts {
@@ -33,6 +34,7 @@ func (j *court) checkLoad() {
 		case ferryv1.Cause_CAUSE_GATEWAY_FULL:
 		case ferryv1.Cause_CAUSE_BACKPRESSURE:
 			named := strings.Contains(a.Message, "short of disk") || strings.Contains(a.Message, "handler is slow")
+			named = named || strings.HasPrefix(a.Message, a.Pair.To+" ") && delays[way{from, a.Pair.To}].cover(a)
 			grounds = grounds || named || delays[way{from, to}].cover(a) || j.crowded(a)
 		default:
 			continue
@@ -44,7 +46,8 @@ func (j *court) checkLoad() {
 	}
 }
 
-// way is the route between two ledgers and back. With no second, it is the way into the first one's blocks.
+// way is from a ledger to another, or to one of its services, and back. With no second, it is the way into the first
+// one's blocks.
 type way struct{ from, to string }
 
 // seconds has those of the run in which a refusal has a late call for its ground.
@@ -73,10 +76,12 @@ func (j *court) delays() map[way]seconds {
 			if a.Outcome == nil {
 				wait(way{from, ""}, a.Began, a.Ended)
 			}
-			if a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate && waitsForNothing(c) {
-				to, _ := history.Split(a.Pair.To)
-				age := time.Duration(c.outcome.Time-c.locked.Time) * time.Millisecond
-				wait(way{from, to}, a.Ended, a.Ended+age-leastRoundTrip)
+			if a.Fate == ferryv1.Fate_FATE_SAVED && !a.Duplicate && c != nil && c.outcome != nil {
+				ended := a.Ended + time.Duration(c.outcome.Time-c.locked.Time)*time.Millisecond - leastRoundTrip
+				if wait(way{from, a.Pair.To}, a.Ended, ended); waitsForNothing(c) {
+					to, _ := history.Split(a.Pair.To)
+					wait(way{from, to}, a.Ended, ended)
+				}
 			}
 		}
 	}
@@ -89,11 +94,8 @@ func (j *court) delays() map[way]seconds {
 	return delays
 }
 
-// waitsForNothing reports whether a call has ended, on a pair that no handler holds up.
+// waitsForNothing reports whether a call is on a pair that no handler holds up.
 func waitsForNothing(c *call) bool {
-	if c == nil || c.outcome == nil {
-		return false
-	}
 	_, service := history.Split(c.locked.Pair.From)
 	return service == history.Bulk || service == history.Pulse
 }
