@@ -23,6 +23,8 @@ type Ballot struct {
 	Polls bool
 	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.
 	CoreWait time.Duration
+	// LastSteps is how many the last block took.
+	LastSteps uint64
 }
 
 // ballot is all that a node knows about that height.
@@ -90,7 +92,8 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	if !next.LastStamp.IsZero() {
 		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)
 		sinceCut := max(0, ledgerNow.Sub(next.LastStamp))
-		n.planCut(ledgerNow.Add(-sinceCut), next.CoreWait)
+		n.coreWait = next.CoreWait
+		n.planCut(ledgerNow.Add(-sinceCut), next.LastSteps)
 		b.granted, b.slot = now.Add(n.nextSlot.Sub(ledgerNow)), now.Add(n.plan.Cut.Sub(ledgerNow))
 		b.lastCut = now.Add(-sinceCut)
 	}

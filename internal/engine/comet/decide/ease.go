@@ -1,19 +1,23 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/hold"
 )
 
-// Most of a fast ledger's CPU is the fixed price of its blocks. So a node whose machine is short of cores eases the
-// pace: it leaves a longer gap before the blocks that it proposes, and those are fuller. The budget stays as it is, so
-// the validators need not agree on the gap. See journal/pace.md.
+// Most of a fast ledger's CPU is the fixed price of its blocks. So a ledger whose machines are short of cores eases the
+// pace: each node leaves a longer gap before the blocks that it proposes, and those are fuller. The budget stays as it
+// is, so the validators need not agree on the gap. See journal/pace.md and journal/easing.md.
 const (
 	// calmWait is the longest that a thread waits for a core, on average, on a machine that has some to spare.
 	calmWait = 500 * time.Microsecond
 	// A gap is at most mostEasing intervals. One block lengthens it, or shortens it, by at most one part in so many.
-	mostEasing, easingParts, recoveryParts = 3, 4, 16
+	// So a rush is over before the gap has grown by much.
+	mostEasing, easingParts, recoveryParts = 3, 16, 8
+	// fullSteps cost as much as a block's fixed price. A longer gap saves little once blocks have that many.
+	fullSteps = 150
 )
 
 // longestGap is the interval itself if that is a slow one, whose cuts are promised to those who hold work for them, or
@@ -26,10 +30,27 @@ func (p Pacer) longestGap() time.Duration {
 }
 
 // ease gives the gap that follows another, while threads wait so long for a core. It grows until they wait for no
-// longer than calmWait.
-func (p Pacer) ease(gap, coreWait time.Duration) time.Duration {
+// longer than calmWait, or the last block was full with so many steps.
+func (p Pacer) ease(gap, coreWait time.Duration, steps uint64) time.Duration {
 	wanted := gap * min(coreWait, calmWait+calmWait/easingParts) / calmWait
+	wanted = min(wanted, time.Duration(uint64(gap)*fullSteps/max(steps, 1)))
 	return min(max(p.Interval, wanted, gap-gap/recoveryParts), p.longestGap())
+}
+
+// quorumWait is how long threads wait for a core on a quorum's machines at least. A ledger does without the nodes of a
+// few slow machines, and would lose far more by their long gaps than they gain.
+func (n *Node) quorumWait() time.Duration {
+	if n.coreWait == 0 || len(n.turns) == 0 {
+		return 0
+	}
+	seats := n.Seats()
+	waits := BySeat(seats, n.coreWait, func(peer int) (time.Duration, bool) {
+		return max(0, n.peers[peer].CoreWait), n.peers[peer].connected
+	})
+	if slices.Sort(waits); len(waits) < seats.Quorum() {
+		return 0
+	}
+	return waits[len(waits)-seats.Quorum()]
 }
 
 // isSpent reports whether a ledger has next to no slots saved, if a block with this stamp leaves it this one.
@@ -42,8 +63,8 @@ func (n *Node) MayEase() bool {
 }
 
 // planCut sets when the block after one with this stamp is to be cut. The slots that a long gap passes are not saved.
-func (n *Node) planCut(stamp time.Time, coreWait time.Duration) {
-	n.plan = Plan{Cut: n.nextSlot, Gap: n.cfg.ease(n.plan.Gap, coreWait)}
+func (n *Node) planCut(stamp time.Time, lastSteps uint64) {
+	n.plan = Plan{Cut: n.nextSlot, Gap: n.cfg.ease(n.plan.Gap, n.quorumWait(), lastSteps)}
 	if n.plan.Gap > n.cfg.Interval && n.cfg.isSpent(n.nextSlot, stamp) {
 		n.nextSlot = later(n.nextSlot, n.cfg.SlotAfter(stamp))
 		n.plan.Cut = later(n.nextSlot, stamp.Add(n.plan.Gap))

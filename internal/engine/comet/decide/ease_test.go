@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -9,17 +10,32 @@ import (
 type pacing struct {
 	*Node
 	cut time.Time
+	// calm is how many of its peers have cores to spare. The rest wait as long as it does.
+	calm int
+	// stepsPerS is the ledger's load.
+	stepsPerS uint64
 }
 
-func newPacing(p Pacer) *pacing { return &pacing{New(Config{Pacer: p}), origin} }
+func newPacing(p Pacer) *pacing {
+	n := New(Config{Pacer: p, Peers: []string{"b", "c", "d"}})
+	n.advance(1, fourValidators, fourValidators[:1])
+	return &pacing{Node: n, cut: origin}
+}
 
 // decide begins the ballot after a block that was cut at a time.
 func (p *pacing) decide(cut time.Time, coreWait time.Duration) {
 	if !p.MayEase() {
 		coreWait = 0
 	}
-	now := cut.Add(30 * ms)
-	p.Begin(now, now, Ballot{Height: 2, Turns: fourValidators, LastStamp: cut, CoreWait: coreWait})
+	for peer, validator := range fourValidators[1:] {
+		report := Report{Keys: [][]byte{[]byte(validator)}, CoreWait: coreWait}
+		if peer < p.calm {
+			report.CoreWait = calmWait / 2
+		}
+		p.Hear(peer, report)
+	}
+	now, steps := cut.Add(30*ms), p.stepsPerS*uint64(p.plan.Gap)/uint64(time.Second)
+	p.Begin(now, now, Ballot{Height: 2, Turns: fourValidators, LastStamp: cut, CoreWait: coreWait, LastSteps: steps})
 	p.cut = cut
 }
 
@@ -47,7 +63,7 @@ func TestOnlyAFastLedgerEasesAndOnlyWhileItIsShortOfCores(t *testing.T) {
 		{"a slow ledger", Pacer{Interval: 500 * ms, Saves: SavedSlots}, time.Hour, 500 * ms},
 		{"empty blocks", Pacer{Interval: 200 * ms}, time.Hour, 200 * ms},
 	} {
-		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[6:] {
+		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[20:] {
 			if gap != c.gap {
 				t.Fatalf("%s: a gap is %v, want %v", c.name, gap, c.gap)
 			}
@@ -134,5 +150,37 @@ func TestALedgerSavesNoSlotsWhileItsWorkWaitsForAttestations(t *testing.T) {
 			t.Fatalf("after %v its next slot is at %v", cut.Sub(origin), p.nextSlot.Sub(origin))
 		}
 		p.ballot.opened, p.ballot.busy = cut.Add(time.Second), cut.Add(time.Second)
+	}
+}
+
+func TestALedgerEasesOnlyWhileAQuorumIsShortOfCores(t *testing.T) {
+	for calm, want := range []time.Duration{500 * ms, 500 * ms, 200 * ms, 200 * ms} {
+		p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+		p.calm = calm
+		if gap := p.run(50, time.Hour)[49]; gap != want {
+			t.Errorf("%d of four have cores to spare, and the gap is %v", calm, gap)
+		}
+	}
+}
+
+func TestAGapGrowsOnlyUntilItsBlockIsFull(t *testing.T) {
+	for stepsPerS, want := range map[uint64]time.Duration{100: 500 * ms, 500: 300 * ms, 2000: 200 * ms} {
+		p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+		p.stepsPerS = stepsPerS
+		if gap := p.run(50, time.Hour)[49]; (gap - want).Abs() > 5*ms {
+			t.Errorf("with %d steps a second, the gap is %v", stepsPerS, gap)
+		}
+	}
+}
+
+func TestARushOfTwoSecondsIsSoonOver(t *testing.T) {
+	p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
+	p.run(10, 0)
+	var gaps []time.Duration
+	for began := p.cut; p.cut.Sub(began) < 2*time.Second; {
+		gaps = append(gaps, p.run(1, time.Hour)...)
+	}
+	if gaps = append(gaps, p.run(7, calmWait/2)...); slices.Max(gaps) > 350*ms || gaps[len(gaps)-1] != 200*ms {
+		t.Errorf("the gaps are %v", gaps)
 	}
 }

@@ -70,6 +70,8 @@ type Node struct {
 	// nextSlot is on the ledger's clock.
 	nextSlot time.Time
 	plan     Plan
+	// coreWait is the last Ballot's.
+	coreWait time.Duration
 	// polls counts the ballots in a row that have had Polls.
 	polls int
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.

@@ -46,6 +46,8 @@ type Report struct {
 	LiftsTo uint32 `json:"lifts_to,omitempty"`
 	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
 	Wanted int64 `json:"wanted,omitempty"`
+	// CoreWait is as in Ballot.
+	CoreWait time.Duration `json:"core_wait_ns,omitempty"`
 }
 
 // Dated is a decided block's height and time. The time is zero if it is unknown.
@@ -94,7 +96,7 @@ func (n *Node) report() {
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
 		Searching: now.searching, Signing: n.signing, Passed: n.passed.Number(), Last: n.last, LiftsTo: now.liftsTo,
-		Wanted: now.wanted,
+		Wanted: now.wanted, CoreWait: n.coreWait,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))
