@@ -50,7 +50,7 @@ type unattested struct {
 	reason string
 	// own is this node's signature as a message, once it is made.
 	own []byte
-	// barred says that this node has signed another block at this height.
+	// barred says that this node has signed another block at this height, or has seen another attested.
 	barred bool
 	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
 	withheld, secured bool
