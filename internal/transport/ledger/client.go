@@ -121,6 +121,8 @@ type Client struct {
 	heard   atomic.Bool
 	// uploading says that a relay's stream has sent a large request, which is yet to be echoed.
 	uploading atomic.Bool
+	// warmed is when keepHeirWarm last looked.
+	warmed atomic.Pointer[time.Time]
 }
 
 type node struct {
@@ -132,6 +134,9 @@ type node struct {
 	// choked is when it last failed as a taster.
 	choked *atomic.Pointer[time.Time]
 }
+
+// A connection with no call ends a Config.Ping after it was warmed, so a busy link warms its second one twice in that.
+const warmingsPerPing = 2
 
 // faultShunnedFor bounds how often one faulty node can cost a client a block.
 const faultShunnedFor = 5 * time.Minute
@@ -257,11 +262,22 @@ func (c *Client) leaveSilent(index int) {
 	}
 }
 
-// warmHeir has the next node's handshake run while a late one is probed. So a move finds its connection made, and no
-// client keeps a second one while all is well.
+// warmHeir has the next node's handshake run while a late one is probed, so that a move finds its connection made.
 func (c *Client) warmHeir(index int) {
 	if next, found := c.heir(c.stay.Load(), index); found {
 		c.nodes[next].link.Mux.Warm()
+	}
+}
+
+// keepHeirWarm is for each delivery that a relay sends. A handshake with a far node outlasts the probe, and a node that
+// dies gives no warning. So a far link keeps a second connection for as long as deliveries keep coming.
+func (c *Client) keepHeirWarm(index int) {
+	last, every := c.warmed.Load(), c.config.Ping/warmingsPerPing
+	if last != nil && time.Since(*last) < every || !c.warmed.CompareAndSwap(last, new(time.Now())) {
+		return
+	}
+	if last != nil && time.Since(*last) < 2*every && c.nodes[index].link.Mux.Trip() > nearby {
+		c.warmHeir(index)
 	}
 }
 

@@ -51,6 +51,8 @@ type proxy struct {
 	delay atomic.Int64
 	// dialled says that it has had a connection.
 	dialled atomic.Bool
+	// open counts its connections.
+	open atomic.Int64
 }
 
 func (p *proxy) pipe(to io.Writer, from io.Reader) {
@@ -85,7 +87,8 @@ func newProxy(t *testing.T, node ledger.Node, breakAfter int64) *proxy {
 				client.Close()
 				continue
 			}
-			running.Go(func() { defer server.Close(); p.pipe(server, client) })
+			p.open.Add(1)
+			running.Go(func() { defer p.open.Add(-1); defer server.Close(); p.pipe(server, client) })
 			running.Go(func() { defer client.Close(); p.pipe(client, io.LimitReader(server, breakAfter)) })
 		}
 	})

@@ -12,7 +12,9 @@ import (
 )
 
 // patientClient has two nodes, and no timeout, ping or comparison that would end a wait.
-func patientClient(t *testing.T) (_ *ledger.Client, proxies [2]*proxy) {
+func patientClient(t *testing.T) (*ledger.Client, [2]*proxy) { return pingingClient(t, time.Hour) }
+
+func pingingClient(t *testing.T, ping time.Duration) (_ *ledger.Client, proxies [2]*proxy) {
 	world := ledgertest.NewWorld("port")
 	for i := range proxies {
 		node := ledgertest.NewMemory(t, world.Spec)
@@ -21,7 +23,7 @@ func patientClient(t *testing.T) (_ *ledger.Client, proxies [2]*proxy) {
 	}
 	client, err := ledger.Dial(ledger.Config{
 		Name: world.Ledger, Nodes: []ledger.Node{proxies[0].Node, proxies[1].Node},
-		Key: world.Relays["port"], OnDemand: true, Ping: time.Hour, Patience: time.Hour,
+		Key: world.Relays["port"], OnDemand: true, Ping: ping, Patience: time.Hour,
 	})
 	must(t, err)
 	t.Cleanup(client.Close)
@@ -87,4 +89,38 @@ func echoes(ctx context.Context, client *ledger.Client) bool {
 		response, err = stream.Receive()
 	}
 	return err == nil
+}
+
+func TestAFarLinkKeepsASecondConnectionOnlyWhileDeliveriesCome(t *testing.T) {
+	t.Parallel()
+	client, proxies := pingingClient(t, 2*time.Second)
+	for _, p := range proxies {
+		p.delay.Store(int64(20 * time.Millisecond))
+	}
+	stream, err := client.Carry(t.Context())
+	must(t, err)
+	defer stream.Close()
+	go func() {
+		for _, err := stream.Receive(); err == nil; _, err = stream.Receive() {
+			continue
+		}
+	}()
+	next := proxies[0]
+	if client.Node() == next.Node {
+		next = proxies[1]
+	}
+	for _, open := range []int64{1, 0} { // The client has measured its distance.
+		for next.open.Load() != open {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); next.open.Load() == 0; time.Sleep(50 * time.Millisecond) {
+		must(t, stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{{0}}}))
+		if time.Now().After(deadline) {
+			t.Fatal("it has no second connection")
+		}
+	}
+	for next.open.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
 }

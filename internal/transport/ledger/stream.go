@@ -102,6 +102,9 @@ func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 // returns the reason.
 func (s *Carry) Send(request *ledgerv1.CarryRequest) error {
 	size := proto.Size(request)
+	if len(request.GetDeliveries()) > 0 {
+		s.lease.client.keepHeirWarm(s.lease.stay.index)
+	}
 	if request.GetEcho() != 0 && size >= uploadBytes {
 		s.upload.Store(request.GetEcho())
 		s.lease.client.uploading.Store(true)

@@ -3,6 +3,7 @@ package mux
 import (
 	"crypto/tls"
 	"errors"
+	"math/bits"
 	"net"
 	"sync/atomic"
 	"time"
@@ -17,13 +18,20 @@ const (
 	slowdown = 4
 	// packetWait lets the slowest link bring a few more packets of a frame.
 	packetWait = time.Second
+	// After a rest, TCP sends firstWindow bytes in a round trip, and twice as many in each of the next. So many round
+	// trips are allowed for that.
+	firstWindow, mostColdTrips = 14 << 10, 4
 )
 
 // awaited is the answers that a server owes. A ping waits behind the requests, so they get time to cross the link.
 type awaited struct {
 	*silence.Watch
-	// bytes counts the requests'. fastest is the most a second at which one was answered, since the last silence.
-	bytes, fastest atomic.Int64
+	// bytes counts the requests', and ahead those that the last ping is behind.
+	bytes, ahead atomic.Int64
+	// fastest is the most a second at which a request has crossed, since the last silence.
+	fastest atomic.Int64
+	// trip is the Watch's, which cannot be asked while it judges.
+	trip atomic.Int64
 	// midway says that part of a frame has come.
 	midway atomic.Bool
 }
@@ -58,8 +66,10 @@ func (a *awaited) mayBeCrossing(silence time.Duration) bool {
 	if a.midway.Load() && silence < packetWait {
 		return true
 	}
-	rate := max(slowestBytes, a.fastest.Load()/slowdown)
-	return silence < receiptWait && silence.Seconds()*float64(rate) < float64(a.bytes.Load())
+	ahead, rate := a.ahead.Load(), max(slowestBytes, a.fastest.Load()/slowdown)
+	coldTrips := min(bits.Len64(uint64(ahead/firstWindow+1)), mostColdTrips)
+	return silence < receiptWait &&
+		(silence.Seconds()*float64(rate) < float64(ahead) || silence < time.Duration(int64(coldTrips)*a.trip.Load()))
 }
 
 // Await says that the server owes an answer to so many bytes, until done is called. Meanwhile its silence is judged,
@@ -72,7 +82,9 @@ func (t *Transport) Await(bytes int) (done func(answered bool)) {
 		over()
 		a.bytes.Add(-int64(bytes))
 		if answered {
-			took := max(time.Since(began), time.Microsecond)
+			// On a long link most of that is the round trip, which says nothing of its rate.
+			took := time.Since(began)
+			took = max(took-a.Trip(), took/slowdown, time.Microsecond)
 			a.fastest.Store(max(a.fastest.Load(), int64(float64(bytes)/took.Seconds())))
 		}
 	}
@@ -93,8 +105,14 @@ func (t *Transport) HangUp() {
 	}
 }
 
-// Warm begins to make the connection, unless there is one. It does not block, and the next call meets any failure.
-func (t *Transport) Warm() { _, _ = t.attempt() }
+// Warm begins to make the connection, or keeps the one that there is for another Config.Ping. It does not block, and
+// the next call meets any failure.
+func (t *Transport) Warm() {
+	if c := t.open.Load(); c != nil {
+		c.keptUntil.Store(int64(time.Since(c.born) + c.config.Ping))
+	}
+	_, _ = t.attempt()
+}
 
 // Connected is silence.Watch.Connected.
 func (t *Transport) Connected(took time.Duration) { t.awaited.Connected(took) }
@@ -107,6 +125,9 @@ func (t *Transport) Succeed(silent *Transport) { t.awaited.Succeed(silent.awaite
 
 // ping does nothing during a dial, whose end is then the echo.
 func (t *Transport) ping() {
+	a := t.awaited
+	a.ahead.Store(a.bytes.Load())
+	a.trip.Store(int64(a.Trip()))
 	if c := t.open.Load(); c != nil {
 		c.send(0, kindPing, nil)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -55,4 +56,45 @@ func (b *bursty) Read(into []byte) (int, error) {
 	count, err := b.Conn.Read(into[:min(len(into), b.left)])
 	b.left -= count
 	return count, err
+}
+
+// The server is 200 ms away, and hangs after some requests. Later ones keep coming, and delay no ping that is ahead.
+func TestAFarServerThatHangsIsSoonFoundThoughRequestsKeepComing(t *testing.T) {
+	const trip = 200 * time.Millisecond
+	for bytes, want := range map[int][2]time.Duration{
+		2 << 10: {2 * trip, 3 * trip}, 24 << 10: {2 * trip, 4 * trip}, 1 << 20: {4 * trip, 6 * trip},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			transport := NewTransport(nil, config)
+			transport.awaited.Measure()
+			time.Sleep(trip)
+			transport.awaited.Echoed()
+			answered := transport.Await(bytes)
+			time.Sleep(trip + time.Millisecond)
+			answered(true)
+
+			hung := time.Now()
+			for waited := time.Duration(0); !transport.Silent(); waited = time.Since(hung) {
+				if waited%trip == 0 {
+					defer transport.Await(bytes)(false)
+				}
+				time.Sleep(time.Millisecond)
+			}
+			if took := time.Since(hung); took < want[0] || took > want[1] {
+				t.Errorf("with requests of %d bytes, it is found after %v", bytes, took)
+			}
+		})
+	}
+}
+
+func TestAConnectionWithNoCallLastsWhileItIsWarmed(t *testing.T) {
+	inBubble(t, func(t *testing.T, l *link) {
+		for range 10 {
+			l.transport.Warm()
+			time.Sleep(config.Ping / 2)
+		}
+		if time.Sleep(2 * config.Ping); l.dials.Load() != 1 || l.transport.open.Load() != nil {
+			t.Errorf("it dialled %d times, and has a connection: %t", l.dials.Load(), l.transport.open.Load() != nil)
+		}
+	})
 }

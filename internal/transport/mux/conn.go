@@ -32,6 +32,8 @@ type conn struct {
 	born time.Time
 	// heard is the age of the connection when bytes last arrived.
 	heard atomic.Int64
+	// keptUntil is the age up to which it lasts without a call.
+	keptUntil atomic.Int64
 	// moved is as Transport.Moved. unreceipted is the reader's count of the bytes that it has not told the peer of
 	// since the age receiptedAt.
 	moved       *atomic.Int64
@@ -136,7 +138,7 @@ var errUnused = errors.New("no call uses it")
 func (c *conn) endIfUnused() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	unused := c.accept == nil && len(c.streams) == 0
+	unused := c.accept == nil && len(c.streams) == 0 && int64(time.Since(c.born)) >= c.keptUntil.Load()
 	if unused {
 		c.fail(errUnused)
 	}

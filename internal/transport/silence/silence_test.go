@@ -43,7 +43,7 @@ func (p *peer) await(length time.Duration) bool {
 }
 
 func TestAHungPeerIsFoundInAFewRoundTrips(t *testing.T) {
-	for trip, within := range map[time.Duration]time.Duration{ms: 90 * ms, 150 * ms: 700 * ms} {
+	for trip, within := range map[time.Duration]time.Duration{ms: 90 * ms, 150 * ms: 420 * ms} {
 		withPeer(t, trip, func(t *testing.T, p *peer) {
 			if p.await(time.Minute); p.verdicts.Load() > 0 || p.probes.Load() > 80 {
 				t.Errorf("a slow answer cost %d probes and %d verdicts", p.probes.Load(), p.verdicts.Load())
