@@ -144,6 +144,7 @@ func (n *node) facts() decide.Facts {
 	}
 	if b := n.ballot; b != nil {
 		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()
+		facts.Asking = b.polling
 		if n.core.Idle() {
 			facts.Work = n.awaitsWork() && (n.cfg.EmptyBlocks || n.host.Backlogged())
 			n.noteWanted()

@@ -52,9 +52,9 @@ type Facts struct {
 	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.
 	Chore  bool
 	Wanted int64
-	// Decided says that the ballot has its decision.
-	Decided bool
-	Trial   Trial
+	// Decided says that the ballot has its decision, and Asking that it awaits other ledgers' word on its calls.
+	Decided, Asking bool
+	Trial           Trial
 }
 
 // Node is one node's state. It is not safe for concurrent use.

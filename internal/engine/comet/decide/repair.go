@@ -43,6 +43,8 @@ func (n *Node) repair() {
 		if f.Loaded {
 			overdue = f.Unattested.Add(patience / 4)
 		}
+	case f.Asking && slices.ContainsFunc(n.peers, func(p *peer) bool { return p.connected && p.Height >= b.Height }):
+		lacking = lack{b.Height, "attestation"} // That ends the wait.
 	case f.Decided:
 		return
 	case slices.ContainsFunc(n.peers, func(p *peer) bool { return p.decided >= b.Height }):
@@ -74,7 +76,7 @@ func (n *Node) repair() {
 	n.asked = request{lacking, f.Now, gap}
 	n.wakeBy(f.Now.Add(gap))
 	n.do(Ask{lacking.height})
-	if f.Attested < f.Height {
+	if f.Attested < f.Height || f.Decided {
 		return
 	}
 	// A peer's word that the block is decided may be false, so the node gets ready to decide it all the same.

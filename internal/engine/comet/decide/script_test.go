@@ -186,6 +186,8 @@ func (s *script) tell(w words) {
 		f.Wanted = w.number(1)
 	case "decided":
 		f.Decided = true
+	case "asking":
+		f.Decided, f.Asking = true, true
 	case "orphaned":
 		f.LacksParent = true
 	case "unattested":
