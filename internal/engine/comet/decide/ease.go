@@ -14,10 +14,12 @@ const (
 	// calmWait is the longest that a thread waits for a core, on average, on a machine that has some to spare.
 	calmWait = 500 * time.Microsecond
 	// A gap is at most mostEasing intervals. One block lengthens it, or shortens it, by at most one part in so many.
-	// So a rush is over before the gap has grown by much.
-	mostEasing, easingParts, recoveryParts = 3, 16, 8
-	// fullSteps cost as much as a block's fixed price. A longer gap saves little once blocks have that many.
-	fullSteps = 150
+	mostEasing, easingParts, recoveryParts = 3, 4, 8
+	// It grows by one part in dampingParts of the share by which the wait is too long. So a mild rush is over before the
+	// gap is long, and a real shortage gets the longest within two seconds.
+	dampingParts = 3
+	// fullSteps cost twice as much as a block's fixed price. A longer gap saves little once blocks have that many.
+	fullSteps = 300
 )
 
 // longestGap is the interval itself if that is a slow one, whose cuts are promised to those who hold work for them, or
@@ -32,7 +34,10 @@ func (p Pacer) longestGap() time.Duration {
 // ease gives the gap that follows another, while threads wait so long for a core. It grows until they wait for no
 // longer than calmWait, or the last block was full with so many steps.
 func (p Pacer) ease(gap, coreWait time.Duration, steps uint64) time.Duration {
-	wanted := gap * min(coreWait, calmWait+calmWait/easingParts) / calmWait
+	if coreWait > calmWait {
+		coreWait = calmWait + min((coreWait-calmWait)/dampingParts, calmWait/easingParts)
+	}
+	wanted := gap * coreWait / calmWait
 	wanted = min(wanted, time.Duration(uint64(gap)*fullSteps/max(steps, 1)))
 	return min(max(p.Interval, wanted, gap-gap/recoveryParts), p.longestGap())
 }

@@ -63,7 +63,7 @@ func TestOnlyAFastLedgerEasesAndOnlyWhileItIsShortOfCores(t *testing.T) {
 		{"a slow ledger", Pacer{Interval: 500 * ms, Saves: SavedSlots}, time.Hour, 500 * ms},
 		{"empty blocks", Pacer{Interval: 200 * ms}, time.Hour, 200 * ms},
 	} {
-		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[20:] {
+		for _, gap := range newPacing(c.Pacer).run(50, c.coreWait)[7:] {
 			if gap != c.gap {
 				t.Fatalf("%s: a gap is %v, want %v", c.name, gap, c.gap)
 			}
@@ -164,7 +164,7 @@ func TestALedgerEasesOnlyWhileAQuorumIsShortOfCores(t *testing.T) {
 }
 
 func TestAGapGrowsOnlyUntilItsBlockIsFull(t *testing.T) {
-	for stepsPerS, want := range map[uint64]time.Duration{100: 500 * ms, 500: 300 * ms, 2000: 200 * ms} {
+	for stepsPerS, want := range map[uint64]time.Duration{500: 500 * ms, 1000: 300 * ms, 2000: 200 * ms} {
 		p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
 		p.stepsPerS = stepsPerS
 		if gap := p.run(50, time.Hour)[49]; (gap - want).Abs() > 5*ms {
@@ -173,14 +173,14 @@ func TestAGapGrowsOnlyUntilItsBlockIsFull(t *testing.T) {
 	}
 }
 
-func TestARushOfTwoSecondsIsSoonOver(t *testing.T) {
+func TestAMildRushOfTwoSecondsIsSoonOver(t *testing.T) {
 	p := newPacing(Pacer{Interval: 200 * ms, Saves: SavedSlots})
 	p.run(10, 0)
 	var gaps []time.Duration
 	for began := p.cut; p.cut.Sub(began) < 2*time.Second; {
-		gaps = append(gaps, p.run(1, time.Hour)...)
+		gaps = append(gaps, p.run(1, calmWait*6/5)...)
 	}
-	if gaps = append(gaps, p.run(7, calmWait/2)...); slices.Max(gaps) > 350*ms || gaps[len(gaps)-1] != 200*ms {
+	if gaps = append(gaps, p.run(7, calmWait/2)...); slices.Max(gaps) > 360*ms || gaps[len(gaps)-1] != 200*ms {
 		t.Errorf("the gaps are %v", gaps)
 	}
 }
