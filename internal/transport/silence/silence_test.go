@@ -125,3 +125,12 @@ func TestAHandshakeAcrossAnOceanIsWaitedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveFromAFarPeerAddsNoRoundTripsToTheWait(t *testing.T) {
+	withPeer(t, 200*ms, func(t *testing.T, p *peer) {
+		p.trip.Store(int64(time.Hour))
+		if p.Succeed(p.Watch); !p.await(800 * ms) {
+			t.Error("it is not silent after four round trips")
+		}
+	})
+}
