@@ -118,12 +118,14 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 		return seen, err
 	}
 	k.owners = owners
+	k.surveyed.forgetBefore(seen.at.Add(-surveyEvery / 2))
 	manifests, heights, err := all.manifests(ctx)
 	for _, height := range heights {
 		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
 			return !strings.Contains(o.Name, "."+seen.readers+".")
 		})
-		c, _, err := all.signedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{root}, areEnough)
+		read := func(o archive.Object) (manifest, error) { return k.surveyed.get(ctx, all, o, height) }
+		c, _, err := signedCheckpoint(height, readable, read, k.config.Verifiers, []route.TrustRoot{root}, areEnough)
 		if archive.IsLoss(err) {
 			continue
 		} else if err != nil {

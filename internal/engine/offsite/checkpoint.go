@@ -114,58 +114,67 @@ func (f folder) manifests(ctx context.Context) (byHeight map[uint64][]archive.Ob
 func (f folder) vouchedCheckpoint(
 	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
 ) (*checkpoint, route.TrustRoot, error) {
-	return f.signedCheckpoint(ctx, height, manifests, verifiers, roots, vouched)
+	read := func(o archive.Object) (manifest, error) { return f.getManifest(ctx, o, height) }
+	return signedCheckpoint(height, manifests, read, verifiers, roots, vouched)
 }
 
 // signedCheckpoint returns the one that enough validators of one of the roots have signed among some manifests, and
 // that root. Otherwise it fails with a loss, unless the archive does not answer. The loss is also errStrangers if none
 // of the roots has attested the block.
-func (f folder) signedCheckpoint(
-	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
-	areEnough func(route.TrustRoot, []identity.PublicKey) bool,
+func signedCheckpoint(
+	height uint64, manifests []archive.Object, read func(archive.Object) (manifest, error), verifiers *route.Verifiers,
+	roots []route.TrustRoot, areEnough func(route.TrustRoot, []identity.PublicKey) bool,
 ) (*checkpoint, route.TrustRoot, error) {
 	var damage, strange error
 	signers := map[route.Hash][]identity.PublicKey{}
 	for _, o := range manifests {
-		c, signer, err := f.getManifest(ctx, o, height)
+		m, err := read(o)
 		if archive.IsLoss(err) {
 			damage = err
 			continue
 		} else if err != nil {
 			return nil, route.TrustRoot{}, err
 		}
-		digest := c.digest()
-		signers[digest] = append(signers[digest], signer)
+		signers[m.signed] = append(signers[m.signed], m.signer)
 		at := slices.IndexFunc(roots, func(root route.TrustRoot) bool {
-			return attests(verifiers, root, c.record.GetAttestation(), c.record)
+			return attests(verifiers, root, m.record.GetAttestation(), m.record)
 		})
 		if at < 0 {
 			strange = fmt.Errorf("the checkpoint of block %d: %w, so %w", height, errStrangers, archive.ErrMissing)
-		} else if areEnough(roots[at], signers[digest]) {
-			return c, roots[at], nil
+		} else if areEnough(roots[at], signers[m.signed]) {
+			return &m.checkpoint, roots[at], nil
 		}
 	}
 	return nil, route.TrustRoot{}, cmp.Or(strange, damage,
 		fmt.Errorf("too few validators have signed the checkpoint of block %d, so %w", height, archive.ErrMissing))
 }
 
-func (f folder) getManifest(
-	ctx context.Context, o archive.Object, height uint64,
-) (_ *checkpoint, signer identity.PublicKey, _ error) {
+// A manifest is one validator's word for a checkpoint, whose digest it has signed.
+type manifest struct {
+	checkpoint
+	signer identity.PublicKey
+	signed route.Hash
+}
+
+func (f folder) getManifest(ctx context.Context, o archive.Object, height uint64) (manifest, error) {
 	content, err := f.Get(ctx, o)
 	if err != nil {
-		return nil, signer, err
+		return manifest{}, err
 	}
 	r := codec.NewReader(content)
-	v, c := readVoucher(&r), &checkpoint{folder: f, record: new(ledgerv1.Block)}
+	v, c := readVoucher(&r), checkpoint{folder: f, record: new(ledgerv1.Block)}
 	err = proto.Unmarshal(r.Bytes(), c.record)
 	for c.size = r.Uint(); r.Len() > 0; {
 		c.keys = append(c.keys, r.Hash())
 	}
-	if err != nil || r.Done() != nil || c.record.GetHeight() != height || !f.isSigned(v, checkpointDomain, c.digest()) {
-		return nil, signer, notOurs(o.Name)
+	if err != nil || r.Done() != nil || c.record.GetHeight() != height {
+		return manifest{}, notOurs(o.Name)
 	}
-	return c, v.validator, nil
+	m := manifest{c, v.validator, c.digest()}
+	if !f.isSigned(v, checkpointDomain, m.signed) {
+		return manifest{}, notOurs(o.Name)
+	}
+	return m, nil
 }
 
 func attests(verifiers *route.Verifiers, root route.TrustRoot, untrusted []byte, record *ledgerv1.Block) bool {

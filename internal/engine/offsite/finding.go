@@ -149,11 +149,11 @@ func (r *Reader) attestedIn(c *blockCopy) (attested route.Attested, known bool) 
 
 // getCheckpointed reads a manifest as one validator's copy of its block.
 func (f folder) getCheckpointed(ctx context.Context, o archive.Object, height uint64) (*blockCopy, error) {
-	c, signer, err := f.getManifest(ctx, o, height)
+	m, err := f.getManifest(ctx, o, height)
 	if err != nil {
 		return nil, err
 	}
 	return &blockCopy{
-		voucher: voucher{validator: signer}, record: c.record, commitment: event.CommitmentOf(c.record),
+		voucher: voucher{validator: m.signer}, record: m.record, commitment: event.CommitmentOf(m.record),
 	}, nil
 }

@@ -101,6 +101,8 @@ type Keeper struct {
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
+	// surveyed belongs to Run.
+	surveyed surveyed
 	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
 	pruned uint64
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
@@ -130,7 +132,8 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
+		surveyed: surveyed{},
+		queue:    make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 		fence: fence{
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),

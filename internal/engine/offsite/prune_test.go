@@ -3,31 +3,19 @@ package offsite
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 
-	"tidewater.example/ferry/harness/audit/buckettest"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/testkit/ports"
 )
 
 // The bucket answers no deletion until two blocks' worth have come, so one at a time would never end.
 func TestPruningDoesNotWaitForEachDeletionInTurn(t *testing.T) {
 	const blocks, validators = 10, 4
-	h, node := newHistory(t), identity.NewKey()
-	buckettest.UseCredentials()
-	address := ports.Reserve(t)
-	bucket, err := buckettest.Start(h.dir, address)
-	h.must(err)
-	defer bucket.Close()
+	h, enough := newHistory(t), make(chan struct{})
 	var deletions atomic.Int32
-	enough, proxy := make(chan struct{}), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	bucket := h.behind(func(r *http.Request) {
 		if r.Method == http.MethodDelete {
 			if deletions.Add(1) == 2*validators {
 				close(enough)
@@ -37,20 +25,12 @@ func TestPruningDoesNotWaitForEachDeletionInTurn(t *testing.T) {
 			case <-r.Context().Done():
 			}
 		}
-		proxy.ServeHTTP(w, r)
-	}))
-	defer front.Close()
-	place, err := url.Parse(buckettest.URLAt(front.Listener.Addr().String()))
-	h.must(err)
-	a, err := archive.Open(archive.Config{
-		Bucket: place, Network: "test", Ledger: "port", Key: node, Nodes: []identity.PublicKey{identity.Public(node)},
 	})
-	h.must(err)
-	h.Recovery = a.Recovery()
 	for height := range blocks {
 		h.add(fmt.Sprint(height), validators)
 	}
 	k := NewKeeper(Config{Site: *h.Site, Archived: func() uint64 { return blocks }})
+	var err error
 	k.owners, err = k.readOwners(t.Context(), h.root)
 	h.must(err)
 	if err := k.prune(t.Context(), blocks); !archive.IsDenial(err) {

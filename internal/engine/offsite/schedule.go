@@ -123,8 +123,12 @@ func (s *schedule) turn(seat Seat) time.Duration {
 	if seat.isFirst() {
 		return time.Duration(seat.position()) * leastPeriod / 8
 	}
-	return max(leastPeriod, time.Duration(s.seen.size/slowestCheckpoint)*time.Second)
+	return max(leastWait, time.Duration(s.seen.size/slowestCheckpoint)*time.Second)
 }
 
-// slowestCheckpoint is in bytes a second.
-const slowestCheckpoint = 32 << 20
+const (
+	// slowestCheckpoint is in bytes a second.
+	slowestCheckpoint = 32 << 20
+	// leastWait covers the first validators' turns, and the two dozen requests that each makes one after another.
+	leastWait = 2 * time.Second
+)
