@@ -14,7 +14,9 @@ import (
 // all the moments of the slower. Each then goes by what the archive has, and stays due until that has a checkpoint.
 
 const (
-	leastPeriod = time.Second
+	// The period is at least leastPeriod, and wholePeriod while nothing is known to be lacking. A hub would otherwise
+	// write its state every few blocks. See journal/surveys.md.
+	leastPeriod, wholePeriod = time.Second, 8 * time.Second
 	// A checkpoint is due once the later blocks weigh half as much as the last one, and at least leastWeight. A block
 	// weighs its bytes, and blockWeight for the requests and the sync that it costs a restore.
 	leastWeight, blockWeight = 32 << 20, 64 << 10
@@ -79,13 +81,16 @@ func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.
 	if s.distrusted == 0 {
 		s.distrusted = stored.GetHeight()
 	}
-	period := bits.Len64(uint64(max(leastPeriod, 2*s.took).Milliseconds()))
+	least := leastPeriod
+	outdated := s.seen.checked < s.distrusted || !s.seen.root.Equal(root) || s.seen.readers != readers
+	if s.seen.whole && !outdated {
+		least = wholePeriod
+	}
+	period := bits.Len64(uint64(max(least, 2*s.took).Milliseconds()))
 	if s.busy || stored.GetHeight() < 2 || stored.GetTimeUnixMs()>>period == next.Record.GetTimeUnixMs()>>period {
 		return false
 	}
-	stale := s.seen.checked < s.distrusted || time.Since(s.seen.at) > surveyEvery || !s.seen.root.Equal(root) ||
-		s.seen.readers != readers
-	s.busy = stale || s.isDue(stored.GetHeight())
+	s.busy = outdated || time.Since(s.seen.at) > surveyEvery || s.isDue(stored.GetHeight())
 	return s.busy
 }
 
