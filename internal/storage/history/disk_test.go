@@ -100,6 +100,8 @@ func (d *disk) Block(height uint64) (*ledgerv1.Block, error) {
 	return proto.CloneOf(d.blocks[height]), nil
 }
 
+func (d *disk) IsIntact(height uint64) bool { return d.fault(height) == nil }
+
 func (d *disk) View(use func(kv.Reader)) error {
 	s := cmp.Or(d.state, new(state))
 	s.mu.RLock()

@@ -65,6 +65,8 @@ type Local interface {
 // Disk is a Local that is the node's own store. The chain behind an adapter is none, and is only indexed.
 type Disk interface {
 	Local
+	// IsIntact is a cheap check that Block would give what was stored. It may say no of a block that is sound.
+	IsIntact(height uint64) bool
 	// View lends the state after the last committed block.
 	View(func(kv.Reader)) error
 	// First is the height before which it has no block, and Lacking the first that it lacks from a height on.
@@ -127,6 +129,8 @@ type History struct {
 	unwatch func()
 
 	latest atomic.Pointer[ledgerv1.Block]
+	// began is the first height that was published. The node has made or proved each later block since it started.
+	began atomic.Uint64
 	// published has a signal for each worker that follows the blocks.
 	published                         []wake.Signal
 	dueMore, wantedMore, doubtsBucket wake.Signal
@@ -269,6 +273,7 @@ func (h *History) resume() (err error) {
 
 // Published tells of the last block. It does not wait.
 func (h *History) Published(block *ledgerv1.Block) {
+	h.began.CompareAndSwap(0, max(block.GetHeight(), 1))
 	h.latest.Store(block)
 	h.wakeWorkers()
 }

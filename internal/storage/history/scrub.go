@@ -60,6 +60,9 @@ func blockError(height uint64, err error) error {
 // mendDisk replaces the span's damaged blocks, from the last to the first.
 func (s *search) mendDisk() (failure error) {
 	for height := catalog.LastOf(s.span); height >= catalog.FirstOf(s.span); height-- {
+		if began := s.began.Load(); began > 0 && height > began && s.disk.IsIntact(height) {
+			continue // Only data that the node has found at its start can be of another history.
+		}
 		block, err := s.disk.Block(height)
 		switch {
 		case errors.Is(err, store.ErrNoBlock):

@@ -59,6 +59,28 @@ func TestADamagedBlockIsToldUntilItIsMendedAndIsNotLostWhileANodeIsSilent(t *tes
 	}
 }
 
+func TestBlocksSinceTheStartAreCheckedWithoutBeingDecoded(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 2, "")
+	g.list(1)
+	g.start(1, g.disk())
+	n := startUntold(t, g.config(0), g.disk())
+	n.Published(g.blocks[catalog.SpanBlocks])
+	n.Published(g.blocks[chainBlocks])
+	n.awaitTended(t)
+	n.awaitIndex(t)
+	n.History.stop()
+	n.workers.Wait()
+	reads := 0
+	n.disk.read = func() { reads++ }
+	must(t, n.tend(t.Context(), 1))
+	n.disk.read = nil
+	n.disk.damage(100, 100)
+	if must(t, n.tend(t.Context(), 1)); reads > 0 || !n.disk.isWhole() {
+		t.Errorf("it decoded %d sound blocks, and has mended the damaged one: %v", reads, n.disk.isWhole())
+	}
+}
+
 func TestASiblingThatDawdlesHoldsUpNoMending(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 4, "")

@@ -197,21 +197,39 @@ func (h *history) setRuns(runs []*run) error {
 func (h *history) read(height uint64) (*ledgerv1.Block, error) {
 	h.using.RLock()
 	defer h.using.RUnlock()
-	for _, r := range slices.Backward(h.all()) {
-		if r.first <= height && height <= r.height.Load() {
-			record, err := r.read(height)
-			if err != nil {
-				if mended := h.readMended(height); mended != nil {
-					return mended, nil
-				}
-			}
-			if errors.Is(err, ErrCorrupt) {
-				r.damaged.Store(true)
-			}
-			return record, err
+	r := h.runWith(height)
+	if r == nil {
+		return nil, ErrNoBlock
+	}
+	record, err := r.read(height)
+	if err != nil {
+		if mended := h.readMended(height); mended != nil {
+			return mended, nil
 		}
 	}
-	return nil, ErrNoBlock
+	if errors.Is(err, ErrCorrupt) {
+		r.damaged.Store(true)
+	}
+	return record, err
+}
+
+// IsIntact reports whether a block's bytes are as they were written, at a third of the cost of Block. If not, Block
+// says why, or gives a copy that has replaced them.
+func (s *Store) IsIntact(height uint64) bool {
+	s.history.using.RLock()
+	defer s.history.using.RUnlock()
+	r := s.history.runWith(height)
+	return r != nil && r.isIntact(height)
+}
+
+// runWith needs using, and may return nil.
+func (h *history) runWith(height uint64) *run {
+	for _, r := range slices.Backward(h.all()) {
+		if r.first <= height && height <= r.height.Load() {
+			return r
+		}
+	}
+	return nil
 }
 
 // sync returns a height up to which the history is durable.

@@ -48,6 +48,36 @@ func TestMendReplacesDamagedBlocksByRecordsOfAnotherSize(t *testing.T) {
 	}
 }
 
+func TestABlockIsIntactUnlessABitOfItIsWrongOrItIsAHole(t *testing.T) {
+	const height = 60
+	options := Options{GenerationBytes: tiny}
+	disk := closedAt(t, options, height, 0)
+	s := mustOpen(t, "data", options.on(disk))
+	defer s.Close()
+	large := &ledgerv1.Block{Height: height + 1, Outcomes: noise(1, 3*pieceBytes), Attestation: []byte("signed")}
+	s.Begin().Seal()
+	must(t, errors.Join(s.Commit(large), s.Attest(large)))
+	for _, h := range []uint64{2, large.Height} {
+		start, end, _, err := s.history.last().locate(h)
+		must(t, err)
+		for _, at := range []int64{start, start + frameHeaderBytes, (start + end) / 2, end - 1} {
+			before := s.IsIntact(h)
+			flipOn(t, disk, "data/"+historyName, int(8*at))
+			if !before || s.IsIntact(h) {
+				t.Errorf("block %d is intact before (%v) or after a change to its byte %d", h, before, at-start)
+			}
+			flipOn(t, disk, "data/"+historyName, int(8*at))
+		}
+	}
+	end, err := s.history.last().endOf(2)
+	must(t, err)
+	flipOn(t, disk, "data/"+historyName, int(8*end-1))
+	must(t, s.Mend(t.Context(), func(uint64) *ledgerv1.Block { return nil }))
+	if s.IsIntact(2) || s.IsIntact(large.Height+1) {
+		t.Error("a hole is intact, or a block that is yet to come")
+	}
+}
+
 func TestLaterBlocksCanBeReadDuringAMend(t *testing.T) {
 	options := Options{GenerationBytes: tiny}
 	disk := closedAt(t, options, 60, 0)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"sync/atomic"
 
@@ -171,22 +172,9 @@ func (r *run) addOffset(frameBytes int) error {
 }
 
 func (r *run) read(height uint64) (*ledgerv1.Block, error) {
-	start, err := r.endOf(height - 1)
+	start, end, _, err := r.locate(height)
 	if err != nil {
 		return nil, err
-	}
-	// The header is checked first, so that a damaged offset cannot ask for gigabytes.
-	header := make([]byte, frameHeaderBytes)
-	if err := readAt(r.frames, header, start); err != nil {
-		return nil, err
-	}
-	_, length, ok := r.salt.header(header)
-	end, err := r.endOf(height)
-	if err != nil {
-		return nil, err
-	}
-	if !ok || uint64(end-start) != frameHeaderBytes+length {
-		return nil, fmt.Errorf("%w: %s and its offsets disagree on block %d", ErrCorrupt, r.name, height)
 	}
 	frame := make([]byte, end-start)
 	if err := readAt(r.frames, frame, start); err != nil {
@@ -198,6 +186,39 @@ func (r *run) read(height uint64) (*ledgerv1.Block, error) {
 	}
 	record := new(ledgerv1.Block)
 	return record, proto.Unmarshal(body, record)
+}
+
+// isIntact reads a block's frame in pieces, and decodes nothing.
+func (r *run) isIntact(height uint64) bool {
+	start, end, header, err := r.locate(height)
+	if err != nil || binary.BigEndian.Uint64(header) != height {
+		return false
+	}
+	buffer, sum := make([]byte, min(end-start, pieceBytes)), uint32(r.salt)
+	for at := start + frameHeaderBytes; at < end; at += pieceBytes {
+		piece := buffer[:min(end-at, pieceBytes)]
+		if readAt(r.frames, piece, at) != nil {
+			return false
+		}
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	return binary.BigEndian.Uint32(header[16:]) == sum
+}
+
+// locate checks a frame's header, so that a damaged offset cannot ask for gigabytes.
+func (r *run) locate(height uint64) (start, end int64, header []byte, err error) {
+	if start, err = r.endOf(height - 1); err != nil {
+		return 0, 0, nil, err
+	}
+	header = make([]byte, frameHeaderBytes)
+	if err := readAt(r.frames, header, start); err != nil {
+		return 0, 0, nil, err
+	}
+	_, length, ok := r.salt.header(header)
+	if end, err = r.endOf(height); err == nil && (!ok || uint64(end-start) != frameHeaderBytes+length) {
+		err = fmt.Errorf("%w: %s and its offsets disagree on block %d", ErrCorrupt, r.name, height)
+	}
+	return start, end, header, err
 }
 
 func (r *run) endOf(height uint64) (int64, error) {
