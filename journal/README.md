@@ -126,6 +126,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
+- [surveys](surveys.md): why a hub read 50 MB/s back from its bucket, and the smaller costs of the archive's upkeep.
 - [cheap-blocks](cheap-blocks.md): what a fenced block costs, kept links, remembered signatures, and why it still has four syncs.
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.

@@ -14,7 +14,6 @@ import (
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
-	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -111,8 +110,9 @@ type restoring struct {
 	named  Generation
 	// stopper is nil until a try has passed its checks.
 	stopper *Stopper
-	// rebuilt describes the copy that the last try has made from the archive, if it has left that as it was.
-	rebuilt offsite.Rebuilt
+	// rebuilt and end describe the copy that the last try has made from the archive, unless an order has changed that.
+	rebuilt reading
+	end     comet.End
 }
 
 // stopOthers follows the last check of a try, and comes before its first change to a node.
@@ -185,7 +185,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 	}
 	if source.Order != nil {
-		r.rebuilt = offsite.Rebuilt{}
+		r.rebuilt = reading{}
 		if end.Place, err = reseat(reader, copied, source.Order, named); err != nil {
 			return nil, err
 		}
@@ -199,8 +199,10 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 			done.Generation.LostBeforeMs = data.TimeMs
 		}
 	}
-	if err := completeHistory(ctx, reader, takers); err != nil {
-		return nil, err
+	if !r.rebuilt.kept {
+		if err := completeHistory(ctx, reader, takers); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.stopOthers(ctx, question, found, done); err != nil {
 		return nil, err
@@ -271,10 +273,10 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 	}
 	cfg := storedConfig(reader)
 	cfg.DataDir, s.release = filepath.Join(cfg.DataDir, incomingDir), func() {}
-	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil {
-		s.doubt = r.rebuilt.Doubt
-		s.End, err = comet.EndOf(cfg)
+	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil && !r.rebuilt.kept {
+		r.end, err = comet.EndOf(cfg)
 	}
+	s.End, s.doubt = r.end, r.rebuilt.Doubt
 	return s, err
 }
 

@@ -59,11 +59,17 @@ func isArchive(p *process, from string) (bool, error) {
 	return false, nil
 }
 
+// A reading is where a directory that was made from the archive ends. It was kept if an earlier reading made it.
+type reading struct {
+	offsite.Rebuilt
+	kept bool
+}
+
 // rebuild makes a data directory from a node's archive, and fails on a doubt that is of damage. It keeps what it has
 // made there earlier, if the archive has gained nothing since.
 func rebuild(
-	ctx context.Context, p *process, dir string, signed offsite.Signed, options Source, earlier offsite.Rebuilt,
-) (rebuilt offsite.Rebuilt, err error) {
+	ctx context.Context, p *process, dir string, signed offsite.Signed, options Source, earlier reading,
+) (rebuilt reading, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cfg := storedConfig(p)
@@ -74,7 +80,7 @@ func rebuild(
 	if err != nil {
 		return rebuilt, err
 	}
-	refuse := func(err error, next string) (offsite.Rebuilt, error) {
+	refuse := func(err error, next string) (reading, error) {
 		return rebuilt, hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)
 	}
 	reader, err := offsite.Read(ctx, cfg.Site(), p.Verifiers, roots)
@@ -94,12 +100,12 @@ func rebuild(
 	} else if !joined.IsZero() {
 		reader.Join(joined, joined.Height-1) // Its base is the block that the order makes.
 	}
-	if rebuilt = earlier; !reader.Confirms(earlier) {
+	if rebuilt = (reading{earlier.Rebuilt, reader.Confirms(earlier.Rebuilt)}); !rebuilt.kept {
 		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 			return rebuilt, err
 		}
 		var next string
-		if rebuilt, next, err = readWhole(ctx, p, reader, dir, signed, options); err != nil {
+		if rebuilt.Rebuilt, next, err = readWhole(ctx, p, reader, dir, signed, options); err != nil {
 			return refuse(err, next)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
-	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -78,7 +77,7 @@ func ReadStored(
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(from)) }()
 		unsigned := func(uint64, route.Hash) bool { return false }
-		rebuilt, err := rebuild(ctx, p, from, unsigned, source, offsite.Rebuilt{})
+		rebuilt, err := rebuild(ctx, p, from, unsigned, source, reading{})
 		if err != nil {
 			return err
 		}
