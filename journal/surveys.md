@@ -1,0 +1,50 @@
+# What a ledger reads back from its bucket
+
+## The problem
+
+In [a trial on 75 hosts](where-the-time-goes.md), the host of each hub's bucket sent 50 to 60 MB/s, beside the copies for which every block waits. The hub's own calls were 7 MB/s.
+Its profile showed surveys reading manifests for twice the CPU of reading spans back.
+
+A manifest holds its block's whole record. Each validator surveys three times for a checkpoint, and each survey read three manifests of each of the last two. So seven validators read up to 126 blocks for one checkpoint, every 8 s.
+That grows with the blocks, and so is worst when a hub is behind. The four validators that stand by also waited only 1 s, while the first three needed 2, so most of them wrote or read the whole state too.
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| Manifests without the record | It is a new stored format, which the last release could not restore from. |
+| Believe the names in a listing | Any node can write any name, and pruning rests on the survey. |
+| **Remember each manifest for 30 s** | Chosen. A deletion still shows at once, and the survey of each minute still reads them all anew. |
+| A checkpoint at most once in a span | An idle ledger's span takes hours, whatever its blocks weigh. |
+| **At least 8 s between the checkpoints of a whole archive** | Chosen too. Only the surveys' slowness had spaced them, so quicker surveys would have brought more of them. A restore replays up to 8 s more of blocks. |
+
+## The result
+
+A hub of seven validators took 1,000 calls/s of 5 KB, of which a worker served 60%, on four shared cores. The bucket was 15 to 40 ms away. Each cell has two runs, in turns.
+
+| | Read from the bucket, MB/s | Requests a call | The nodes' µs a call |
+|---|---|---|---|
+| Before | 39 and 60 | 0.089 and 0.108 | 1,356 and 1,550 |
+| Manifests are remembered, and the others wait 2 s | 19 and 17 | 0.063 and 0.070 | 1,263 and 1,319 |
+| And 8 s between checkpoints | 11 and 10 | 0.057 and 0.070 | 1,297 and 1,272 |
+
+The reads are the bytes that the bucket's process read, less the uploads, so they are good to about 2 MB/s. Most of the rest is each node reading each span back, which it must do before it lets go of those blocks.
+
+## The scrubber
+
+It decoded and hashed every block that the node had just written, for 1.9% of a hub's node and 1.1% of a member's. The hash finds a block of another history, and only data that a node finds at its start can be that.
+Later blocks now get only their checksum. That should save two thirds of it, which is too little to show in a run.
+
+## What was not built
+
+Shares are of the nodes in the trial's profiles, or of `light-blocks` on four cores.
+
+| Idea | Gain | Why not |
+|---|---|---|
+| Deleting copies in batches | A third of the requests, and about 2.5% of a light block by estimate | Every store would need one more feature, though deletions are free and nothing waits for them. |
+| A quicker search for quotes | At most 2.7% of a hub | It is 1 ms of the 73 that a MB takes. |
+| One digest of a payload | [At most a tenth](one-digest.md) | It needs four new formats. |
+| One sync a block | [2 to 3.6%](cheap-blocks.md#what-was-not-built) | Damage to the last blocks could no longer be told from a torn write. |
+
+The trial's 6.4 ms a call in the ledgers were about 40 cores of hubs, 34 of members and 50 of small ledgers, by one ledger of each kind. A small ledger's node took 13 ms a block there, with 18% of the hosts' time stolen.
+No job was over an eighth of it: the driver had 12%, taking transactions 10, CometBFT 8, executing 8, storing 7, and the copy with its requests 8.
