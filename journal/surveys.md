@@ -30,6 +30,11 @@ A hub of seven validators took 1,000 calls/s of 5 KB, of which a worker served 6
 
 The reads are the bytes that the bucket's process read, less the uploads, so they are good to about 2 MB/s. Most of the rest is each node reading each span back, which it must do before it lets go of those blocks.
 
+## A fault that the longer wait showed
+
+A node was added while two validators waited for their turn. They then signed a checkpoint for the new list of nodes, of a block whose successor had been copied for the old list.
+The archive passed for whole, and the new node could not restore from it until the next checkpoint. The release has the same fault, for the 1 s that it waits. An attempt now belongs to the list with which it began.
+
 ## The scrubber
 
 It decoded and hashed every block that the node had just written, for 1.9% of a hub's node and 1.1% of a member's. The hash finds a block of another history, and only data that a node finds at its start can be that.

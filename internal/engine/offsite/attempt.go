@@ -26,6 +26,9 @@ type attempt struct {
 	Seat
 	record *ledgerv1.Block
 	state  *store.Export
+	// readers can open the copy of the next block. A checkpoint that was named for later ones would pass for whole,
+	// though a new node could not go on from it.
+	readers string
 }
 
 // attempt writes a checkpoint, unless the archive proves to need none, and the records that the last one needs.
@@ -45,7 +48,7 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 		}
 		// The state is worth having even while some records are lacking.
 		unrecorded = k.putRecords(ctx, a.Seat, seen.checked)
-		if err = k.putCheckpoint(ctx, a.Key, a.record, a.state); err == nil {
+		if err = k.putCheckpoint(ctx, a); err == nil {
 			took = time.Since(began)
 			seen, _, err = k.survey(ctx, a)
 		}
@@ -103,7 +106,7 @@ func (k *Keeper) judge(seen standing, err error) {
 func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, err error) {
 	stored := a.record.GetHeight()
 	seen, err = k.look(ctx, a.Root, stored-min(stored, unwritten))
-	return seen, err == nil && k.schedule.learn(seen, stored), err
+	return seen, err == nil && k.schedule.learn(seen, stored) && seen.readers == a.readers, err
 }
 
 // look finds the last two checkpoints that the present validators have signed for the present nodes.

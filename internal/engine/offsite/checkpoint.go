@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -72,9 +71,8 @@ func (c *checkpoint) digest() route.Hash {
 
 // putCheckpoint writes the chunks that the archive lacks, and then a manifest: a voucher, the record with its length,
 // the state's size and the keys. So a validator vouches only for chunks that it has written or read there.
-func (f folder) putCheckpoint(
-	ctx context.Context, key crypto.Signer, record *ledgerv1.Block, state *store.Export,
-) error {
+func (f folder) putCheckpoint(ctx context.Context, a attempt) error {
+	key, record, state := a.Key, a.record, a.state
 	c, leaf := &checkpoint{folder: f, record: record}, catalog.Leaf(record)
 	puts, putting := errgroup.WithContext(ctx)
 	puts.SetLimit(putsAtOnce)
@@ -103,7 +101,7 @@ func (f folder) putCheckpoint(
 		return err
 	}
 	manifest := c.appendList(codec.AppendBytes(voucher, encoded))
-	return f.Put(ctx, f.name("c%012d.%s.%s", record.GetHeight(), f.Readers(), tagOf(key)), manifest)
+	return f.Put(ctx, f.name("c%012d.%s.%s", record.GetHeight(), a.readers, tagOf(key)), manifest)
 }
 
 // manifests lists them by height, and gives the heights from the latest down.

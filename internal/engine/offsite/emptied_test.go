@@ -26,7 +26,7 @@ func TestAnIdleValidatorNoticesThatItsArchiveWasEmptied(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(prometheus.NewRegistry()), OffSite: true,
 	})
 	k.running.Store(&seat)
-	k.attempt(t.Context(), attempt{seat, h.last, h.export()})
+	k.attempt(t.Context(), attempt{seat, h.last, h.export(), k.Readers()})
 	if troubled || asked || !k.schedule.seen.whole {
 		t.Fatal("the archive was never whole")
 	}

@@ -247,7 +247,8 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 	k.running.Store(&seat)
-	if !k.schedule.begin(seat.Root, k.Readers(), stored, next) {
+	readers := k.Readers()
+	if !k.schedule.begin(seat.Root, readers, stored, next) {
 		return
 	}
 	state, err := k.config.Store.Export(stored.GetHeight())
@@ -256,7 +257,7 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 		return
 	}
 	k.Seated(seat)
-	k.due <- attempt{seat, stored, state}
+	k.due <- attempt{seat, stored, state, readers}
 }
 
 // Run works in the background until the context ends. The caller then owes a Close, after its last call of Decided.

@@ -29,6 +29,7 @@ type history struct {
 	*testing.T
 	folder
 	dir    string
+	node   ed25519.PrivateKey
 	keys   []ed25519.PrivateKey
 	root   route.TrustRoot
 	blocks *store.Store
@@ -45,7 +46,8 @@ func (h *history) must(err error) {
 }
 
 func newHistory(t *testing.T) *history {
-	h, node := &history{T: t, dir: t.TempDir()}, identity.NewKey()
+	node := identity.NewKey()
+	h := &history{T: t, dir: t.TempDir(), node: node}
 	a, err := archive.Open(archive.Config{
 		Dir: h.dir, Network: "test", Ledger: "port", Key: node, Nodes: []identity.PublicKey{identity.Public(node)},
 	})
@@ -119,7 +121,7 @@ func (h *history) checkpoint(signers int) {
 	state := h.export()
 	defer state.Release()
 	for _, key := range h.keys[:signers] {
-		h.must(h.putCheckpoint(h.Context(), key, h.last, state))
+		h.must(h.putCheckpoint(h.Context(), attempt{Seat{h.root, key}, h.last, state, h.Readers()}))
 	}
 }
 
@@ -242,7 +244,7 @@ func TestOnlyTwoCheckpointsAndTheBlocksOfUnarchivedSpansAreKept(t *testing.T) {
 				k.schedule.weight = leastWeight
 			}
 			if height >= 3 {
-				k.attempt(t.Context(), attempt{Seat{h.root, h.keys[i]}, h.last, h.export()})
+				k.attempt(t.Context(), attempt{Seat{h.root, h.keys[i]}, h.last, h.export(), k.Readers()})
 			}
 		}
 	}

@@ -12,7 +12,10 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -54,7 +57,7 @@ func (k *keeping) drop(blocks int) {
 func (k *keeping) attempt() {
 	for i, keeper := range k.keepers {
 		keeper.failingSince = time.Now().Add(-2 * unprotectedAfter)
-		keeper.attempt(k.Context(), attempt{k.seats[i], k.last, k.export()})
+		keeper.attempt(k.Context(), attempt{k.seats[i], k.last, k.export(), keeper.Readers()})
 	}
 }
 
@@ -104,6 +107,26 @@ func TestEveryBlockWhoseCopyWasDroppedGetsItsRecord(t *testing.T) {
 	k.add("last", 3)
 	k.attempt()
 	k.wantRecords()
+}
+
+func TestANodeThatIsAddedDuringAnAttemptGetsACheckpointThatItCanGoOnFrom(t *testing.T) {
+	k, added := newHistory(t).keeping(), identity.NewKey()
+	k.addMany(3)
+	begun := attempt{record: k.last, readers: k.Readers()}
+	states := []*store.Export{k.export(), k.export()}
+	k.addMany(1)
+	k.Archive().SetNodes([]identity.PublicKey{identity.Public(k.node), identity.Public(added)})
+	for i, keeper := range k.keepers {
+		begun.Seat, begun.state = k.seats[i], states[i]
+		keeper.attempt(t.Context(), begun)
+	}
+	k.addMany(1)
+	k.attempt()
+	k.addMany(1)
+	theirs, err := archive.Open(archive.Config{Dir: k.dir, Network: "test", Ledger: "port", Key: added})
+	k.must(err)
+	k.Recovery = theirs.Recovery()
+	k.wantRebuilt(nil, 5, "6")
 }
 
 func TestACheckpointIsNoCureWhileRecordsAreLacking(t *testing.T) {

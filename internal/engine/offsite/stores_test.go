@@ -46,7 +46,7 @@ func (l *spreadLedger) checkpointBy(validators ...*validator) {
 	var writing sync.WaitGroup
 	for _, v := range validators {
 		v.schedule.blocks, v.schedule.weight = 1, leastWeight
-		due := attempt{v.seat, l.last, l.export()}
+		due := attempt{v.seat, l.last, l.export(), v.Readers()}
 		writing.Go(func() { v.attempt(l.Context(), due) })
 	}
 	writing.Wait()
