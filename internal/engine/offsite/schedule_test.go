@@ -23,7 +23,7 @@ func TestHeavyBlocksHurryACheckpointOnlyWhileTheArchiveLacksOne(t *testing.T) {
 			}
 		}
 		if begun != want {
-			t.Errorf("in 66 s, with an archive that is whole (%v), it began %d checkpoints, and not %d", whole, begun, want)
+			t.Errorf("with a whole archive (%v), it began %d checkpoints in 66 s, and not %d", whole, begun, want)
 		}
 	}
 }
