@@ -152,6 +152,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [large-sets](large-sets.md): what grows with the square of the validators.
 - [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
 - [cold-sides](cold-sides.md): why a far flood began at 3 MB/s, and how side connections get their buffers.
+- [easing](easing.md): which ledgers leave longer gaps when cores are short, and how soon.
+- [rejoining](rejoining.md): why a restarted validator took up to a minute to vote.
+- [far-silence](far-silence.md): how soon a relay leaves a node that hangs across an ocean.
 - [power-cut](power-cut.md): what a fenced cold start asks of the other members.
 - [placement](placement.md): where a trial on separate machines puts ledgers and buckets, and what those need.
 - [pulling-links](pulling-links.md): how validators share their links under a flood.

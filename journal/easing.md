@@ -1,0 +1,44 @@
+# Who eases the pace, and how soon
+
+## The problem
+
+A node [lengthened the gap](pace.md#what-tells-that-a-machine-is-full) before its own blocks while its threads waited for a core: by a quarter with each block, and back by a sixteenth.
+A slow call waits four or five gaps, so any time at 500 ms puts p99.9 over 2 s. Two traces showed that this happened where it gained nothing.
+
+- **On [75 hosts](where-the-time-goes.md), in calm,** 14% of the nodes waited that long, on hosts whose time was stolen. So 51% of the ledgers had such a node, and 19% of the hubs' and members' gaps were eased.
+  The typical ledger's slowest turn had a gap of 306 ms and its quickest 175: the siblings spent the slots that the slow node had passed, so not even blocks were saved.
+- **On 32 cores,** the slowest calls of `instant-small`'s patching and hung windows were not at the faults. They came when 40 nodes started or woke at once, and were made of gaps of 400 to 500 ms on every ledger.
+  That rush lasts two or three seconds, and the gaps took five more to come back. `experiments/pace/slowest.py` prints such traces.
+
+## Options
+
+The first column is the share of ledgers that would have eased in that calm, from each node's mean wait and its host's idle time.
+
+| Signal | Ledgers | Verdict |
+|---|---|---|
+| The proposer's own wait | 51% | As it was. |
+| The same, only while its host is under a fifth idle | 42% | A host that is half stolen is not idle. Not built. |
+| **The wait that a quorum has at least** | 0.3% | Chosen. A ledger does without a few slow nodes. The wait rides on the report that follows each block, and a node of the last release counts as having none. |
+
+At the cut-off those shares were 73%, 19% and 4%.
+
+By one trial's cores in calm and at the cut-off, a block's fixed price is about 14 ms a validator on a full machine, and a step costs about 0.1. A hub's block has about 340 steps in calm, so easing the three hubs saves under one core of 32, and delays nearly every call.
+So **a gap grows only until its block is full.**
+
+## Trials
+
+Each row is one trial on 32 cores of `instant-small` cut to 58 s, with its faults before its cut-off. `experiments/pace/easing.patch` has the scenario and the switch.
+**The machine's host withheld 6 to 12% of its time in all of them,** and a fifth trial, of the former rule, lost 30% and is left out. Times are in ms.
+
+| Rule | Calm median | p99.9 in calm | Patching | Hung | Cut-off | Refused | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| The former | 814 | 1,465 | 2,832 | 2,470 | 3,277 | None | 238 |
+| A quorum's wait, growth by a sixteenth, full at 150 steps | 758 | 1,375 | 1,817 | 1,843 | Never | 2,638 | 198 |
+| No easing | 820 | 1,484 | 2,171 | 1,867 | Never | 136 | 185 |
+| No easing | 1,457 | 4,413 | 3,360 | 2,010 | 11,203 | 131 | 249 |
+
+The second rule won three windows and lost the cut-off, as badly as no easing at all. I had guessed that a ramp of 3 s left time for slow growth, and that members' blocks were full by then.
+But their median gap stayed at 233 ms, the machine had 7% idle where the former rule left 12, and the hubs' blocks grew on each other. A cut-off needs every core that easing can free, and soon.
+
+So the growth now follows the size of the shortage: a third of the share by which the wait is too long, and a quarter at most. The gap comes back by an eighth, and a block is full at 300 steps, which only hubs reach.
+The three parts were not timed apart.
