@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
@@ -83,4 +85,34 @@ func TestAnOverruledOrderHoldsUpNoSettlement(t *testing.T) {
 		e.OK("admin", "settlement", "sign", "port", file, "--roll-back-rest")
 	}
 	openbug.Shows(t, "An order that was given up makes a later settlement doubt a whole archive", wrong)
+}
+
+// The restore ends after it has given the nodes the order's block, and before they have entered the generation. The
+// validators that the block seats have no gates yet.
+func TestAReseatThatWasCutShortIsRunAgainWithoutTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Stop("relay-0", "relay-1", "port.node2", "port.node3", "port.node0", "port.node1")
+	keys := []string{w.validatorKey(0), w.validatorKey(1)}
+	for _, node := range portNodes[2:] {
+		w.Must(os.RemoveAll(filepath.Join(w.Layout.ProcessKeys(node), "validators")))
+		keys = append(keys, strings.TrimSpace(w.OK("member", "key", node)))
+	}
+	order := filepath.Join(t.TempDir(), "order.json")
+	w.OK("admin", "reseat", "port", order, "--validators", strings.Join(keys, ","))
+	latest := slices.MaxFunc(portNodes, func(a, b string) int {
+		return lastBlock(w.Operator, w.Layout.NodeData(a)) - lastBlock(w.Operator, w.Layout.NodeData(b))
+	})
+	restore := "restore port " + w.Layout.NodeData(latest) + " --order " + order
+	w.Expect(restore, 0, "Restored port")
+	for _, node := range portNodes {
+		w.Must(os.Remove(filepath.Join(w.Layout.NodeData(node), generation.File)))
+		w.Must(os.Remove(filepath.Join(w.Layout.NodeState(node), generation.File)))
+	}
+
+	w.Expect(restore, 0, "Restored port")
+	w.Stop("port.gateway0")
+	w.Start()
+	w.reconnect(strings.Join(keys, ","))
 }

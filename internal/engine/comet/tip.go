@@ -26,6 +26,8 @@ type End struct {
 	TimeMs int64
 	// Registry is that of the last block. Its admins are the ones who can order a reseating.
 	Registry *registry.Registry
+	// Reseated says that the last block carries out such an order.
+	Reseated bool
 }
 
 // atRest is the data of a node that is not running.
@@ -105,6 +107,7 @@ func EndOf(cfg Config) (end End, err error) {
 		}
 		end.Height, end.Commitment, end.TimeMs = last.GetHeight(), event.CommitmentOf(last), last.GetTimeUnixMs()
 		end.Registry = view.Registry()
+		_, end.Reseated = generation.ReseatedBy(last)
 		end.Tip = hindsight.Tip{
 			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,
 			Heads: hindsight.HeadsIn(view),

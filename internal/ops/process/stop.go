@@ -54,7 +54,8 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 	gates, err := site.Gates(ctx, data.Generation)
 	isCovered := gates.Covers(data.Tip.Root)
 	// A generation that has made no block may have no gates yet. Those of the one before then stand for them.
-	if data.Height <= data.Generation.Height && !isCovered {
+	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
+	if (data.Height <= data.Generation.Height || data.Reseated) && !isCovered {
 		gates = offsite.Stopped{}
 		for i := len(gated) - 1; i >= 0 && err == nil && gates.Seats == 0; i-- {
 			gates, err = site.Gates(ctx, gated[i])
