@@ -3,7 +3,7 @@
 
 KEEP is the leader's directory from `ferry bench join --keep`. The limits are drawn for the trial's own calls.
 """
-import csv, gzip, json, random, sys, tomllib
+import csv, gzip, json, random, statistics, sys, tomllib
 from typing import Any, Callable
 
 Section = dict[str, Any]
@@ -50,6 +50,13 @@ with open(sys.argv[1] + "/report.json") as text, open(sys.argv[2], "rb") as netw
     report, ledgers = json.load(text), {l["name"]: l for l in tomllib.load(network)["ledgers"]}
 with gzip.open(sys.argv[1] + "/calls.csv.gz", "rt") as table:
     calls = list(csv.DictReader(table))
+with gzip.open(sys.argv[1] + "/blocks.csv.gz", "rt") as table:
+    hubs = [(int(b["bytes"]) / 1e6, int(b["attested_after_ms"])) for b in csv.DictReader(table)
+            if b["ledger"].startswith("hub") and b["attested_after_ms"] and 14_000 <= int(b["cut_ms"]) < 200_000]
+sizes, waits = zip(*hubs)
+slope, base = statistics.linear_regression(sizes, waits)
+print(f"The hubs' {len(hubs):,} blocks took {base:.0f} ms and {slope:.0f} a MB, with a correlation of",
+      f"{statistics.correlation(sizes, waits):.2f}. The largest had {max(sizes):.0f} MB.")
 print(f"The limit's p50, p99 and p99.9 are {limits(False)} ms, and with the pace {limits(True)}.\n")
 row("", lambda s: s["name"].capitalize())
 row("---", lambda _: "---")
