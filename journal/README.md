@@ -47,6 +47,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [early-verdicts](early-verdicts.md): telling an app the verdict after two blocks.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
+- [calls-in-hand](calls-in-hand.md): heartbeats list the calls in hand, and why credits did not replace the order of runs.
 - [kept-pairs](kept-pairs.md): a copy that is taken up by slow calls keeps their pairs, and its others move on.
 - [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
@@ -126,6 +127,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
+- [surveys](surveys.md): why a hub read 50 MB/s back from its bucket, and the smaller costs of the archive's upkeep.
 - [cheap-blocks](cheap-blocks.md): what a fenced block costs, kept links, remembered signatures, and why it still has four syncs.
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
@@ -231,5 +233,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [documents](documents.md): why the ledger refuses an old gateway, how bytes cross with no new port, and what erasure needs.
 - [instant](instant.md): the target's 300 members on separate hosts.
 - [where-the-time-goes](where-the-time-goes.md): each phase of a call at full size, beside its limit, and what the machines did meanwhile.
+- [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.

@@ -3,6 +3,7 @@ package offsite
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -38,7 +40,7 @@ const (
 // Seat is a validator's place in the set that attests a block.
 type Seat struct {
 	Root route.TrustRoot
-	Key  ed25519.PrivateKey
+	Key  crypto.Signer
 }
 
 func (s Seat) position() int {
@@ -101,6 +103,8 @@ type Keeper struct {
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
+	// surveyed belongs to Run.
+	surveyed surveyed
 	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
 	pruned uint64
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
@@ -130,7 +134,8 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
+		surveyed: surveyed{},
+		queue:    make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 		fence: fence{
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),
@@ -141,6 +146,11 @@ func NewKeeper(config Config) *Keeper {
 // Secure returns true once the archive has this validator's copy of a block, and its gate is open if the block is
 // fenced. It returns false if the context ends first.
 func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
+	return k.secure(ctx, seat, b, nil)
+}
+
+// secure gives up at an error that matches hopeless.
+func (k *Keeper) secure(ctx context.Context, seat Seat, b Block, hopeless error) bool {
 	began, height := time.Now(), b.Record.GetHeight()
 	var failure atomic.Pointer[error]
 	done := make(chan struct{})
@@ -154,7 +164,9 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		k.tell(&k.waiting, reason)
 	})
 	defer func() {
-		k.config.Pace.note(time.Since(began))
+		if err := failure.Load(); err == nil || !errors.Is(*err, errUnsigned) {
+			k.config.Pace.note(time.Since(began))
+		}
 		if !overdue.Stop() {
 			<-done
 			k.tell(&k.waiting, "")
@@ -171,6 +183,8 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		if err == nil {
 			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
 			return true
+		} else if errors.Is(err, hopeless) {
+			return false
 		} else if failure.Store(&err); ctx.Err() == nil {
 			k.warn("cannot copy a block to the archive", err)
 		}
@@ -233,7 +247,8 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 	k.running.Store(&seat)
-	if !k.schedule.begin(seat.Root, k.Readers(), stored, next) {
+	readers := k.Readers()
+	if !k.schedule.begin(seat.Root, readers, stored, next) {
 		return
 	}
 	state, err := k.config.Store.Export(stored.GetHeight())
@@ -242,7 +257,7 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 		return
 	}
 	k.Seated(seat)
-	k.due <- attempt{seat, stored, state}
+	k.due <- attempt{seat, stored, state, readers}
 }
 
 // Run works in the background until the context ends. The caller then owes a Close, after its last call of Decided.
@@ -256,7 +271,10 @@ func (k *Keeper) Run(ctx context.Context) {
 		for ctx.Err() == nil {
 			select {
 			case next := <-k.queue:
-				k.Secure(ctx, next.Seat, next.Block)
+				// A signer destroys a key once it is retired.
+				if !k.secure(ctx, next.Seat, next.Block, signer.ErrUnknown) && ctx.Err() == nil {
+					k.schedule.distrustUpTo(next.Record.GetHeight())
+				}
 				k.queuedBytes.Add(-int64(next.size()))
 			case <-ctx.Done():
 			}
