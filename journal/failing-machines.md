@@ -14,6 +14,7 @@ Copies of a worker use one gateway until it fails, and one of them usually share
 | **A gateway names its copies in sequence, and the copy says `lost_gateway`** | Chosen. `replaces` then tells the next gateway who the neighbours were. Two gateways' names collide as rarely as before. |
 | The next gateway infers that from a foreign `replaces` | A client moves on after any failure of a stream, so sound neighbours would be taken out. |
 | **A shorter wait for a copy at any other gateway** | Chosen too, since copies may be spread. It is three blocks of 200 ms where it was seven, and grows with the gaps that such copies leave, and after each summons. |
+| **That wait counts blocks as well as time** | Chosen. At full size some hubs' blocks took 1.5 s, and a summons by the clock could overtake a sound copy's queued votes. This was found by reading, and the trial's logs do not say whether it happened. |
 | Two blocks | A slow call's sign leaves 200 ms after a block, so a sound copy would have under 0.2 s to spare. |
 | The heir votes in the block that moves the pairs | It would save one block of 200 ms. The heir's round must be foretold, and its ballot void if the old copy's last votes land first. Not built. |
 

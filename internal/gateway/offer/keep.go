@@ -26,7 +26,7 @@ type keeps struct {
 }
 
 func keptOf(res *ledgerv1.InboxResponse) (kept map[caller]uint64) {
-	for i, pair := range res.Kept {
+	for i, pair := range res.Kept[:min(len(res.Kept), max(len(res.Crew)-txn.Lots, 0))] {
 		if kept == nil {
 			kept = map[caller]uint64{}
 		}

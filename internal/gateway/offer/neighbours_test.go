@@ -79,7 +79,7 @@ func TestAStrandedCopyIsSummonedAgainUnlessItIsHeardAfterTheJoinW5(t *testing.T)
 
 func TestTheWaitForAnotherGatewaysCopyFollowsItsGapsW5(t *testing.T) {
 	s, _ := besideCopy(t, otherCopy)
-	s.limits.Interval = 200 * time.Millisecond
+	s.limits.Interval, s.noted = 200*time.Millisecond, streamHeight+emptyBlocks
 	isSummoned := func(after time.Duration) bool {
 		clear(s.crew.awaited)
 		return slices.ContainsFunc(s.opsAfter(after), func(op txn.Op) bool { return op.Kind == txn.Leave })
@@ -94,5 +94,20 @@ func TestTheWaitForAnotherGatewaysCopyFollowsItsGapsW5(t *testing.T) {
 	s.crew.awaited[otherCopy] = awaited{since: time.Now().Add(-3 * s.limits.Interval)}
 	if s.crew.hear(otherCopy, streamHeight); isSummoned(4 * s.limits.Interval) {
 		t.Error("a copy that was late is given no longer")
+	}
+}
+
+func TestALedgerWhoseBlocksAreSlowTakesOutNoCopyByTheClockW5(t *testing.T) {
+	r := besideTheDead(t, 1, false)
+	r.limits.Interval = 200 * time.Millisecond
+	clear(r.crew.awaited)
+	r.callRoll(r.block, time.Now())
+	for blocks := range emptyBlocks + 1 {
+		ops, _ := r.overdue(time.Now().Add(time.Minute))
+		summoned := slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Kind == txn.Leave })
+		if summoned != (blocks == emptyBlocks) {
+			t.Errorf("after a minute with %d blocks, the stream submits %v", blocks, ops)
+		}
+		r.runBlock(nil)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// These bound the time from a copy's death to the block that moves its pairs, if that is two intervals or more.
 	// Between them, it is an interval and twice the longest that other gateways' copies have lately gone unheard.
 	leastMove, longestMove = 800 * time.Millisecond, 1750 * time.Millisecond
+	// emptyBlocks is how many must have shown nothing of a copy before it is summoned, if so many fit the wait.
+	emptyBlocks = 2
 )
 
 // awaited is a copy whose pairs have waited since a block, which was the last to show anything of it.
@@ -47,6 +49,9 @@ func (s *stream) callRoll(height uint64, now time.Time) {
 	for name, o := range waiting {
 		if a, known := c.awaited[name]; known {
 			c.awaited[name] = awaited{o, a.after, a.since, a.due} // The earlier pair may have changed hands.
+			if !now.Before(a.due) {
+				wake.Raise(s.calling)
+			}
 		} else if name == c.name || s.summons(name) {
 			c.awaited[name] = awaited{o, height, now, now.Add(s.allowed(name))}
 			wake.Raise(s.calling)
@@ -79,6 +84,13 @@ func (s *stream) allowed(name uint32) time.Duration {
 	return max(interval, answerWithin)
 }
 
+// lacksBlocks reports whether a wait has run out with too few blocks to show anything, as when the ledger is slow. The
+// copy's votes may then only be queued. This copy's own signs bring more blocks, unless it sits out or is silent.
+func (s *stream) lacksBlocks(a awaited) bool {
+	expected := min(uint64(a.due.Sub(a.since)/s.limits.Interval), emptyBlocks)
+	return expected > excess(s.noted, a.after) && s.crew.isIn(s.crew.lots) && !s.desk.isSilent(time.Now())
+}
+
 // overdue returns the operations for the copies whose time is up, and when the next one's is.
 func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
 	for name, a := range s.crew.awaited {
@@ -89,6 +101,8 @@ func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
 			continue
 		}
 		switch {
+		case name != s.crew.name && s.lacksBlocks(a):
+			continue
 		case name != s.crew.name:
 			ops = append(ops, s.summonsOf(name, a.after))
 			s.crew.others.note(now.Sub(a.since), now) // If that is too hasty, the next is not.
