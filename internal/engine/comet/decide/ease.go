@@ -15,8 +15,8 @@ const (
 	calmWait = 500 * time.Microsecond
 	// A gap is at most mostEasing intervals. One block lengthens it, or shortens it, by at most one part in so many.
 	mostEasing, easingParts, recoveryParts = 3, 4, 8
-	// It grows by one part in dampingParts of the share by which the wait is too long. So a mild rush is over before the
-	// gap is long, and a real shortage gets the longest within two seconds.
+	// It grows by one part in dampingParts of the share by which the wait is too long. So a mild rush is over before
+	// the gap is long, and a real shortage gets the longest within two seconds.
 	dampingParts = 3
 	// fullSteps cost twice as much as a block's fixed price. A longer gap saves little once blocks have that many.
 	fullSteps = 300
