@@ -55,6 +55,9 @@ var fieldTag = regexp.MustCompile(`toml:"(\w+)`)
 func fileFields(t *testing.T, checkout string) (fields []string) {
 	files, _ := filepath.Glob(filepath.Join(checkout, "internal", "network", "netfile", "*.go"))
 	for _, file := range files {
+		if filepath.Base(file) == "inner.go" {
+			continue // Inner addresses are in a file of their own, which the release never opens.
+		}
 		source, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
