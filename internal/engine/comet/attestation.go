@@ -54,7 +54,7 @@ type unattested struct {
 	own []byte
 	// stopSigning is set once that is asked for.
 	stopSigning func()
-	// barred says that this node has signed another block at this height.
+	// barred says that this node has signed another block at this height, or has seen another attested.
 	barred bool
 	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
 	withheld, secured bool
