@@ -272,12 +272,12 @@ func (f *flow) inTime(call request, now time.Time, limits Limits) int {
 	// Chance alone moves a few calls by much.
 	few := fewCalls
 	if flooded {
+		// A much longer queue would serve no more calls, and its slowest would expire. But a limit that is shorter than
+		// a latency would keep the flow flooded, so it widens while no queue is stated.
+		short := max(patience/3, timeout/4-trip)
+		widened := min(1, max(0, now.Sub(f.stated)-f.stay).Seconds()/widening.Seconds())
+		patience = short + time.Duration(widened*float64(patience-short))
 		few = min(few, f.pace.passing(timeout*3/4))
-	}
-	// A much longer queue would serve no more of a flood, and its slowest calls would expire. But a limit that is
-	// shorter than a latency would keep a flow flooded.
-	if flooded && now.Sub(f.stated) < f.stay {
-		patience = max(patience/3, timeout/4-trip)
 	}
 	switch {
 	case f.behind && !f.isSilent(f.heard, now) && pressed:

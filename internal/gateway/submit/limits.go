@@ -73,6 +73,8 @@ const (
 	quickParts, slowParts = 3, 16
 	// grantMemory is the time in which a grant falls by two thirds at most.
 	grantMemory = 10 * time.Second
+	// widening is slow enough for a worker to say that it is swamped again before its slowest pairs expire.
+	widening = 20 * time.Second
 	// A flow knows the size of about so many calls.
 	sizedCalls = 64
 	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
