@@ -35,6 +35,12 @@ The reads are the bytes that the bucket's process read, less the uploads, so the
 A node was added while two validators waited for their turn. They then signed a checkpoint for the new list of nodes, of a block whose successor had been copied for the old list.
 The archive passed for whole, and the new node could not restore from it until the next checkpoint. The release has the same fault, for the 1 s that it waits. An attempt now belongs to the list with which it began.
 
+## Validators disagreed on when a checkpoint was due
+
+With 8 s between them, a fault script that sends two bursts and then rests got no second checkpoint in three runs of four. Each validator had weighed the blocks since the last checkpoint by the mean of those
+that it ran after it *learned* of that, and they learn at different times. One could find a checkpoint due alone and write it for nothing. With moments a second apart, the others soon followed, which hid the waste.
+Each now keeps its running total as of every block that could have a checkpoint, so all come to the same weight.
+
 ## The scrubber
 
 It decoded and hashed every block that the node had just written, for 1.9% of a hub's node and 1.1% of a member's. The hash finds a block of another history, and only data that a node finds at its start can be that.

@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,8 +48,28 @@ type schedule struct {
 	distrusted uint64
 	// blocks counts those that the node has run since it learned of the checkpoint, and weight is theirs.
 	blocks, weight uint64
-	busy           bool
-	took           time.Duration
+	// run counts all that it has run, and moments has that as of the last blocks that could have a checkpoint. By those,
+	// validators find one due at the same block, whenever each has learned of the last.
+	run     tally
+	moments []tally
+	busy    bool
+	took    time.Duration
+}
+
+// A tally is the number and weight of the blocks that a node has run up to a height.
+type tally struct{ height, blocks, weight uint64 }
+
+// mostMoments covers the time between two surveys, and the writing of a large checkpoint.
+const mostMoments = 512
+
+// isMoment reports whether the ledger's time passes a multiple of a period, rounded up, between two blocks.
+func isMoment(period time.Duration, stored, next *ledgerv1.Block) bool {
+	shift := bits.Len64(uint64(period.Milliseconds()))
+	return stored.GetTimeUnixMs()>>shift != next.GetTimeUnixMs()>>shift
+}
+
+func (s *schedule) momentAt(height uint64) int {
+	return slices.IndexFunc(s.moments, func(m tally) bool { return m.height == height })
 }
 
 func (s *schedule) distrustUpTo(height uint64) {
@@ -77,7 +98,11 @@ func (s *schedule) doubted() uint64 {
 func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.Block, next Block) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.blocks, s.weight = s.blocks+1, s.weight+blockWeight+uint64(next.size())
+	if s.run.height = stored.GetHeight(); isMoment(leastPeriod, stored, next.Record) {
+		s.moments = append(s.moments[max(len(s.moments)+1-mostMoments, 0):], s.run)
+	}
+	weight := blockWeight + uint64(next.size())
+	s.blocks, s.weight, s.run.blocks, s.run.weight = s.blocks+1, s.weight+weight, s.run.blocks+1, s.run.weight+weight
 	if s.distrusted == 0 {
 		s.distrusted = stored.GetHeight()
 	}
@@ -86,8 +111,7 @@ func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.
 	if s.seen.whole && !outdated {
 		least = wholePeriod
 	}
-	period := bits.Len64(uint64(max(least, 2*s.took).Milliseconds()))
-	if s.busy || stored.GetHeight() < 2 || stored.GetTimeUnixMs()>>period == next.Record.GetTimeUnixMs()>>period {
+	if s.busy || stored.GetHeight() < 2 || !isMoment(max(least, 2*s.took), stored, next.Record) {
 		return false
 	}
 	s.busy = outdated || time.Since(s.seen.at) > surveyEvery || s.isDue(stored.GetHeight())
@@ -105,8 +129,11 @@ func (s *schedule) end(took time.Duration) {
 
 // isDue needs the lock. It takes the blocks that the node has not run for as heavy as the rest.
 func (s *schedule) isDue(height uint64) bool {
-	later := height - min(height, s.seen.height)
-	return !s.seen.whole || later*(s.weight/max(s.blocks, 1)) >= max(leastWeight, s.seen.size/2)
+	later, blocks, weight := height-min(height, s.seen.height), s.blocks, s.weight
+	if from, to := s.momentAt(s.seen.height), s.momentAt(height); from >= 0 && to > from {
+		blocks, weight = s.moments[to].blocks-s.moments[from].blocks, s.moments[to].weight-s.moments[from].weight
+	}
+	return !s.seen.whole || later*(weight/max(blocks, 1)) >= max(leastWeight, s.seen.size/2)
 }
 
 // learn reports whether a checkpoint of a height is due, given what the archive has.
