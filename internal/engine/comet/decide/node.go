@@ -54,9 +54,9 @@ type Facts struct {
 	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.
 	Chore  bool
 	Wanted int64
-	// Decided says that the ballot has its decision.
-	Decided bool
-	Trial   Trial
+	// Decided says that the ballot has its decision, and Asking that it awaits other ledgers' word on its calls.
+	Decided, Asking bool
+	Trial           Trial
 }
 
 // Node is one node's state. It is not safe for concurrent use.
@@ -72,6 +72,8 @@ type Node struct {
 	// nextSlot is on the ledger's clock.
 	nextSlot time.Time
 	plan     Plan
+	// coreWait is the last Ballot's.
+	coreWait time.Duration
 	// polls counts the ballots in a row that have had Polls.
 	polls int
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
