@@ -48,8 +48,8 @@ type schedule struct {
 	distrusted uint64
 	// blocks counts those that the node has run since it learned of the checkpoint, and weight is theirs.
 	blocks, weight uint64
-	// run counts all that it has run, and moments has that as of the last blocks that could have a checkpoint. By those,
-	// validators find one due at the same block, whenever each has learned of the last.
+	// run counts all that it has run, and moments has that as of the last blocks that could have a checkpoint.
+	// By those, validators find one due at the same block, whenever each has learned of the last.
 	run     tally
 	moments []tally
 	busy    bool
