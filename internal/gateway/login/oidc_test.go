@@ -13,10 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/logintest"
+	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -62,22 +65,18 @@ func TestOnlyTheIssuersTokenForTheAudienceAndSubjectIsTaken(t *testing.T) {
 func TestAStreamEndsWithItsOIDCTokenAndAFixedTokenIsNotRetried(t *testing.T) {
 	n, issuer := withIssuer(t)
 	var token string
-	var stream interface {
-		Receive() (*ferryv1.OutcomesResponse, error)
-	}
-	for life := int64(2000); stream == nil; life *= 2 { // A busy machine needs longer to open it.
+	var err error
+	for life, opened := int64(2000), false; !opened; life *= 2 { // A busy machine needs longer to open it.
 		issuer.LifeMS.Store(life)
 		token = issuer.Token("payroll")
-		opened, err := n.Link("port", token).Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
-		n.Must(err)
-		defer opened.Close()
-		if _, err := opened.Receive(); err == nil {
-			stream = opened
-		}
-	}
-	var err error
-	for err == nil {
+		// Nothing passes on this stream, so only the time can end it.
+		stream, failed := n.Link("port", token).CallStream(n.Ctx)
+		n.Must(failed)
 		_, err = stream.Receive()
+		if opened = err == nil; opened {
+			_, err = stream.Receive()
+		}
+		_ = stream.Close()
 	}
 	for _, err := range []error{err, info(n, token)} {
 		wantFailure(t, err, ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_SAME_KEY, "has expired")
@@ -218,4 +217,38 @@ func TestAWrongSettingIsNamedBeforeAGatewayStarts(t *testing.T) {
 	o.Expect("call port/echo customs/echo --gateway localhost", 2, "--gateway")
 	o.Expect("admin token create port a --services echo --certificate-name pay.example.com", 2, "DNS:")
 	o.Expect("admin token create port a --services echo --oidc-issuer idp --oidc-subject a", 2, "--oidc-issuer")
+}
+
+func TestThePostgresConnectorWaitsForItsTokenFileToBeRenewed(t *testing.T) {
+	n, issuer := withIssuer(t)
+	server := pgtest.New(t)
+	issuer.LifeMS.Store(2000)
+	file := write(t, "token", issuer.Token("payroll"))
+	connector, err := n.Group.Start(launch.Spec{Name: "pg", Log: filepath.Join(t.TempDir(), "log"), Args: []string{
+		"connect", "postgres", "port/echo", "--dir", n.Layout.Dir, "--from-block", "1", "--database", server.Database(),
+		"--token-file", file,
+	}})
+	n.Must(err)
+	n.Must(connector.WaitReady(n.Ctx))
+	db, err := pgx.Connect(n.Ctx, server.Database())
+	n.Must(err)
+	defer db.Close(n.Ctx)
+	for calls := 1; calls <= 3; calls++ {
+		n.Until("a call is queued", func() bool {
+			if calls == 1 { // The connector needs its ledger before it takes any.
+				write(t, file, issuer.Token("payroll"))
+			}
+			_, err := db.Exec(n.Ctx, "INSERT INTO ferry.calls (destination) VALUES ('bank/echo')")
+			return err == nil
+		})
+		var token string
+		n.Until("it is executed", func() bool {
+			var executed int
+			token = issuer.Token("payroll")
+			write(t, file, token)
+			n.Must(db.QueryRow(n.Ctx, "SELECT count(*) FROM ferry.calls WHERE outcome = 'executed'").Scan(&executed))
+			return executed == calls
+		})
+		n.Until("the token has expired", func() bool { return info(n, token) != nil })
+	}
 }

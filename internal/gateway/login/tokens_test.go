@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -109,12 +111,30 @@ func TestCallsAndStreamsOutlastTheReplacementOfASecret(t *testing.T) {
 			}
 		}
 	}()
+	var senders sync.WaitGroup
+	for i := range 2 { // Some calls are then on their way whenever a token goes.
+		senders.Go(func() {
+			for sender := c.NewSender(); !done.Load(); time.Sleep(5 * time.Millisecond) {
+				pending, err := sender.Send(n.Ctx, client.Call{To: "bank/echo", Lane: uint8(10 + i)})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				senders.Go(func() {
+					if _, err := pending.Wait(n.Ctx); err != nil && !done.Swap(true) {
+						t.Error(err)
+					}
+				})
+			}
+		})
+	}
 	const replacements = 8
 	for number := range replacements {
 		replace(number+1, file)
 		n.OK("admin", "token", "remove", "port", fmt.Sprint("t", number))
 	}
 	done.Store(true)
+	senders.Wait()
 	if <-ended; len(followed) > 0 {
 		t.Fatalf("the stream ended: %v", <-followed)
 	}
