@@ -103,6 +103,8 @@ type Keeper struct {
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
+	// surveyed belongs to Run.
+	surveyed surveyed
 	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
 	pruned uint64
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
@@ -132,7 +134,8 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
+		surveyed: surveyed{},
+		queue:    make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 		fence: fence{
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),
@@ -244,7 +247,8 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 	k.running.Store(&seat)
-	if !k.schedule.begin(seat.Root, k.Readers(), stored, next) {
+	readers := k.Readers()
+	if !k.schedule.begin(seat.Root, readers, stored, next) {
 		return
 	}
 	state, err := k.config.Store.Export(stored.GetHeight())
@@ -253,7 +257,7 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 		return
 	}
 	k.Seated(seat)
-	k.due <- attempt{seat, stored, state}
+	k.due <- attempt{seat, stored, state, readers}
 }
 
 // Run works in the background until the context ends. The caller then owes a Close, after its last call of Decided.
