@@ -226,6 +226,6 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	return &ferryv1.EndedCall{
 		Pair: pair, Index: place.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
 		Waived: ended.Waived, Agreed: ended.Agreed,
-		Parent: event.ParentOf(p.name, ended.Parent), Token: ended.Token, Deal: ended.Deal.Status(),
+		Parent: event.ParentOf(p.name, ended.Parent), Token: ended.Token, Deal: ended.DealStatus(),
 	}
 }

@@ -138,7 +138,7 @@ func verdictOf(reason contract.Reason) (ferryv1.Verdict, ferryv1.Reason) {
 func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding) {
 	o.Index, o.Key, o.SavedHeight, o.Waived = e.Index, e.Key, e.SavedHeight, e.Waived
 	o.Verdict, o.Reason = verdictOf(e.Reason)
-	o.Deal, o.Agreed, o.ResultAttachments = e.Deal.Status(), e.Agreed, e.ResultAttachments.Status()
+	o.Deal, o.Agreed, o.ResultAttachments = e.DealStatus(), e.Agreed, e.ResultAttachments.Status()
 	o.Result, o.Text, o.Json = content.Render(e.Result, encoding)
 }
 

@@ -53,6 +53,15 @@ func (d *Deal) Status() *ferryv1.Deal {
 	return status
 }
 
+// DealStatus is nil unless the outcome is a deal's. Each leg has its attachments, as in the call's record.
+func (o *Outcome) DealStatus() *ferryv1.Deal {
+	status := o.Deal.Status()
+	if status != nil {
+		ShowAttachments(o.Attachments, status)
+	}
+	return status
+}
+
 // ShowAttachments returns a call's as the API shows them. If the call is a deal, it gives each leg its own instead.
 func ShowAttachments(lists document.Lists, deal *ferryv1.Deal) []*ferryv1.Attachment {
 	if deal == nil {
