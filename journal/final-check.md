@@ -1,0 +1,78 @@
+# The final check of 0.7.0
+
+A model that wrote none of the code listed the promises of the brief and the manual. It recorded what clients sent and heard while processes and stores failed, and held the record to each promise.
+The scripts are in [the testers' patch](../experiments/fault-scripts): `storms/checker` and `databases`. IDs below are those of the testers' list, which the checker's findings begin with.
+
+## The storm
+
+It has three ledgers of four CometBFT validators, each with two gateways and two workers' processes, and three relays. Each process has a network namespace. MinIO has the archives, with Object Lock, and the documents, with versions.
+The load is calls, long calls, deals, invocations, timers, cancels, withdrawals and every read, by the bare API and the Go client. After the faults the histories are read from the first block, and each earlier answer is held to them at its height.
+
+This check added:
+
+- **Documents** on calls, legs and results, of 1 byte to 2.5 MB, with erasures that race with the calls. Workers download an offer's documents before they vote. At the end six services of each ledger are asked for every document.
+- **Modules.** Three services of a ledger run the checker's contract as WebAssembly, which is changed under load. Some of its calls run out of fuel, memory or stack.
+- **Slow calls** of 1 to 4 s at shared workers with one, two or eight hands. With prints added, one run of 60 s showed about 90 kept pairs, 50 yields and 4 summonses after a lost gateway.
+- **A peer on `56d5d291`**, with one relay of that release, which can be upgraded one process at a time.
+- **Faults:** MinIO is killed, a gateway fails with a worker's copies, one site of four is cut off, and a lost site comes back after its restore with its disks, memory and gateways.
+
+## What was checked
+
+| Promises | How |
+|---|---|
+| The brief's five: no saved call is lost, order, one outcome, no replay, explicit backpressure (B1 to B6) | Both ends' histories, the handlers' logs and every answer must agree. A stall of a pair that no fault touches is only noted. |
+| Counters, verdicts' causes, failed handlers, keys, `after`, block time, finality (C1 to C5, C7 to C11, C18, C22) | Each answer is compared at its height. Each verdict needs its cause. |
+| Old, empty or damaged disks, restores, reseats, off-site blocks, a site that returns (C24, C25, C27, C31, G1 to G3, G5, G10, G11, H1, H12) | The same comparison across each recovery. Every recovery must succeed, also after it is killed. |
+| One lying validator, rotations and proofs (S2, S5, S16, S17) | It forges answers and votes twice. Sampled proofs are verified by the command. |
+| The API and the Go client (A1 to A5, A8, A9, A13, A15, A17, A18) | Fates of attempts, cursors at any gateway, freshness, a `Sender`'s order. |
+| Workers (W1 to W4, W9), kept pairs and early verdicts | Each verdict needs a vote by a copy that knew its pair's last call. A stock in memory is never oversold. |
+| Long calls, invocations and timers (L1 to L5, L8 to L10), and deals (D1, D3 to D7) | Each handler must run exactly as often as the verdicts imply. |
+| Documents: durable when saved, whole when offered, read only by the two services, erased for good and never while in use | Content follows from the name, so every download is checked. A document that was stored or came with a call that ran must be there at the end. |
+| Modules: services change together at a height, no memory outlives a run, a runaway fails alone (the protocol's M1 to M3) | Each log line names its module. All other checks apply to them too. |
+| The connectors (P1 to P6, P9, P12), and a live upgrade (U1) with a Cosmos chain | Banks' journals, balances and the ledger's listing must agree. |
+
+## What was not checked
+
+- Size, distance and every limit of time (B7 to B10, C19 to C21, C35 to C37, A11, A12, A16, W5 to W8). The storms had four shared cores, on a machine at a load of 40 to 260.
+- False deliveries and freezes (S1, S7, S8), privacy (S13 to S15), and liars that act together. A replay comes only from relays that are paused or run twice.
+- Real power cuts and torn writes, full disks, wrong clocks, and settlements (G12 to G14).
+- Tokens, approvals, logins, keys in a signer, changes of membership, the front and proxies (A6, K).
+- Faults of a Cosmos chain (X), and of a webhook (P11, P13, P14). Both were only upgraded under load.
+- Of documents: quotas, periods of keeping, proofs of a file, resumed plain HTTP, a store that is put back, and that no byte is left after an erasure.
+- Of modules: a block's fuel, other languages, and a node that cannot compile (M4).
+- The commands, `doctor`, the console and metrics (O), except that nothing may be open after the drain.
+
+## Can it fail?
+
+`storm check DIR NAME` plants one of 38 false answers in a record. In that of seed 7203 it caught 36. The other two had been put where they were no lie: on a leg's acceptance, and on a document that had been asked to be erased.
+They now choose their place, and a refused erasure no longer excuses a missing document.
+
+A fault was also planted in Ferry: its broker did not wait for a call's documents. Seed 7207 then failed with 75 findings.
+
+## What it found
+
+Neither bug lost a call.
+
+- **A reseat that was killed could not be run again** (seed 7201). It had stopped the old validators, and given one node the order's block. The next try looked for the gates of the validators which that block seats, found too few,
+  and asked for `--old-validators-gone`. The ledger stayed down. Such data now counts as a generation that has made no block.
+- **A deal's outcome had two forms** (seed 7206). A resend that waited got the legs' documents, and the stream and the listing did not. Seed 7202 had shown the difference, and it was at first taken for intended and left out of the comparison.
+  All three now show them, and the comparison is exact again.
+
+Reading the last merges found nothing more. One thing is worth knowing: a validator takes a block for attested if its time is the attested one's. Another history can have that time only if a faulty validator runs in both at once.
+
+## Runs
+
+Each ran once. All storms of the checker had MinIO and off-site blocks.
+
+| Seed | Commit | What | Result |
+|---|---|---|---|
+| 7201 | `08e4b16f` | The checker as it was: liars, restores and a reseat that are killed | **Failed:** the reseat's bug |
+| 7202 | `08e4b16f` | Documents, a module, the store killed, a liar | **Failed:** the deal's two forms, and the test's own `Callback` ran out of fuel. Its 120 calls ended once the limit was raised. |
+| 7203 | `01ba1804` | The same with an old peer, and three restores | Passed, 5,183 outcomes |
+| 7204 | `3321f51f` | An old peer, a liar, two lost sites of which one returns, a reseat | Passed, 3,916 |
+| 7205 | `3321f51f` | Twice the rate, a quarter of shared calls slow, faults of workers and gateways | Passed, 10,455 |
+| 7206 | `3321f51f` | Small windows, the old peer upgraded, old and empty disks | **Failed:** the deal's two forms |
+| 7207 | `3321f51f` | The planted fault | Failed, as it must |
+| 7211 to 7215 | `08e4b16f` | `databases/storm-with-withdrawals` | All passed, with 6,000 to 10,000 rows each |
+| 7211 to 7215 | `08e4b16f` | `databases/storm` | **Four failed**, and in 7213 a PostgreSQL server did not start in time. That script forbids a cancelled row to end as `not_saved`, which the manual allows. |
+| 7221 to 7223 | `01ba1804` | `databases/live-upgrade`, 31 steps | The new script's own mistakes spoiled two. The third passed, with 8,194 rows and 227 calls of the chain. |
