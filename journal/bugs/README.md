@@ -763,6 +763,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
 - [two-leg-deal-commits-and-leaves-its-source-in-doubt](two-leg-deal-commits-and-leaves-its-source-in-doubt.md): A deal of two legs leaves its source in doubt while one leg is silent.
 - [two-messages-are-unavailable](two-messages-are-unavailable.md): A unary request with two messages was told to retry.
+- [two-nodes-wait-for-each-others-attestation](two-nodes-wait-for-each-others-attestation.md): Two nodes waited for each other's attestation, for good.
 - [two-senders-of-one-key](two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.

@@ -1,6 +1,7 @@
 package comet_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -68,6 +69,48 @@ func TestTwoOldDisksDoNotOutvoteTheNodeThatHasLaterBlocks(t *testing.T) {
 	}
 	s.heal()
 	s.audit(0, s.save(0))
+}
+
+// Nodes 1 and 3 have run a block whose attestation only nodes far ahead still have, and only in their histories.
+func TestTwoNodesWithAnUnattestedBlockDoNotWaitForEachOther(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	s.stop(0)
+	reverts := []func(){s.snapshot(0)}
+	var last int64
+	signed := map[int]bool{}
+	s.drop(func(p *comet.Packet) bool {
+		if kind := p.Kind(); kind != "signature" && kind != "attestation" {
+			return false
+		}
+		if last = cmp.Or(last, p.Height()+2); p.Height() == last {
+			signed[p.From] = true
+		}
+		return p.Height() >= last
+	})
+	s.await("each has run the last block", func() bool { return signed[1] && signed[2] && signed[3] })
+	s.stop(1, 3)
+	reverts = append(reverts, s.snapshot(1))
+	s.heal()
+	s.start(0, 1)
+	s.awaitBlocks(2, 20)
+	saved := s.save(2)
+	s.stop(0, 1)
+	for _, revert := range reverts {
+		revert()
+	}
+	// Node 0 hears only node 2 until it has copied its way past that block, so it never signs it.
+	copied := false
+	s.drop(func(p *comet.Packet) bool {
+		copied = copied || p.From == 0 && p.Kind() == "report" && uint64(p.Height()) >= saved
+		return between(p, 2, 1) || between(p, 2, 3) || !copied && (between(p, 0, 1) || between(p, 0, 3))
+	})
+	s.start(0, 1, 3)
+	for _, node := range []int{0, 1, 3} {
+		if height := s.firstAnswer(node); height+1 < saved {
+			t.Fatalf("node %d answered from block %d, and block %d saved a call", node, height, saved)
+		}
+	}
 }
 
 // Only node 0 can reach the source. Node 3 starts last, since with node 1 it could vouch for node 0 before that asks.

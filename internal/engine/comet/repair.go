@@ -70,6 +70,8 @@ func (n *node) answer(p *peer, height int64, listed []byte) {
 		p.send(signatureMessage, height, waiting.own)
 	} else if attestation := n.attestationOf(height); attestation != nil {
 		p.send(attestationMessage, height, attestation)
+	} else if last := n.chain.attested(); height < last && n.attestationOf(last) != nil {
+		p.send(attestationMessage, last, n.attestationOf(last)) // It proves that the peer must copy.
 	}
 	if b := n.ballot; height == b.height {
 		for _, m := range unlisted(listed, b.proposals, n.core.Votes().All()) {

@@ -332,8 +332,12 @@ func (s *standing) isPast(p *peer) bool {
 
 // offersNext reports whether a peer that is not past has the next block. One that has lost its data still reports its
 // watermark as decided, which is then far beyond its height.
+//
+// A block that the peer has only run is no offer once a later one is proved. Its attestation is then with those who
+// have gone on, and the two nodes would wait for each other's.
 func (s *standing) offersNext(p *peer) bool {
-	return p.connected && (p.Height > s.height || p.Height == s.height && p.Decided == s.height+1)
+	hasRunIt := p.Height == s.height && p.Decided == s.height+1
+	return p.connected && (p.Height > s.height || hasRunIt && s.proven <= p.Decided)
 }
 
 // awaitsAttestation reports whether a peer has run one of this node's last blocks, and lacks its attestation. A node
