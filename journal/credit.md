@@ -58,6 +58,8 @@ A refusal costs an app less than an expiry, so the last won. A third of the call
 
 ## Misses
 
+These are of the first version. [A later entry](sound-calls.md#the-targets) has the present ones.
+
 - **`flood-short`** should end 70% of its lasting rate in its first 10 s, with a p99 excess under 10 s, and refuse nothing afterwards. With a new seed it ended 35%, with 32 s, and refused 1,017 calls afterwards.
   The load was 23 s late by then, since the hub's gateway lacks the CPU to read and refuse 12,000 calls a second. Cheaper refusals come next.
 - **A hub with links of 50 Mbit/s** now fails no other member's call in a flood, but their p99.9 is 7 s at its onset, where the aim is 3.
@@ -83,5 +85,5 @@ A refusal costs an app less than an expiry, so the last won. A third of the call
 | The first seconds of a surge | Nobody knows what a worker, a link or a shared core can carry until it has been tried. A hub in `flood-short` ran a calm block in 17 ms, and needed 8 s for one that was ten times as large. The only cure is to hold a burst for a round trip or two, which would make every sound cut-off late. |
 | Hundreds of stuck callees | A stuck callee looks like an idle one, and room for every first call has no bound. A grant is for the route, and does not tell them apart either. |
 | Uploads at a narrow link | The gateway cannot tell many honest addresses behind one link from as many that hold its memory on purpose. Credit is for calls that have arrived, so it does not bear on this. |
-| A very distant gateway's queries | A node does not know a query's way back. The remedy is a deadline in the request that allows for it, which is a change to the ledger's interface that was not made here. |
+| A peer that ignores its offer or its grant | It gets no more turns for that, but it can fill its window. To leave its deliveries out [stops sound routes](floods-check.md#the-allowance). To drop its payloads and roll the calls back would hit sound peers too: one that has not heard the offer, or has many pairs, sends just what a liar does. The window is what the ledger has promised to hold. |
 | Calls that end as `stalled` | [Offering them](bugs/calls-near-their-deadline-stall-unoffered.md) costs a round of votes that is then void. It follows an expiry, which credit makes rare. |

@@ -34,3 +34,6 @@ A fix needs a call that has no index until it has its place, but `ctx.Send` retu
 
 A ledger that has left will never take the call, and to roll it back at once would make a `Rollback` that sends it again spin for ever. One that is retiring could never finish. A long call to a ledger that has never answered
 would block its own pair for good if that ledger is under rules 4, and no waiver could end that. Those errors stand, as does that of a ledger's own full disk.
+
+One account of room was weighed for rules 7, and not built. It would reserve a long place with each call for its last handler, but a handler may make any number of calls to any ledger, so some must still fail for good.
+They would be saved and rolled back at once, which needs no place but loses a call that now only waits. A deal's legs would each have to be ended so. That changes the rules for deals, and needs a model and an independent check first.
