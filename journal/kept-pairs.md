@@ -31,3 +31,12 @@ All of its hands must have been on their runs for a second, and for three times 
 The usual time falls at once and rises by steps, so one slow call does not excuse the next.
 
 A copy that owes a vote on a call of its own is still first taken for hung, and that call moves once. The other pairs therefore wait for about two seconds, and a few blocks.
+
+## What it gains
+
+Eight copies with one hand each served quick calls on 64 lanes, beside one call of 20 s, with blocks of 500 ms. These are single runs of a tester's script, on four cores of a busy machine.
+
+| | Other lanes that waited over 8 s | Their longest wait | The slow call |
+|---|---|---|---|
+| Before | 9 | 22.9 s | 23.3 s, begun twice |
+| After, twice | 0 and 0 | 3.9 and 3.9 s | 22.7 and 22.9 s, begun twice |
