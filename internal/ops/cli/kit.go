@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +26,8 @@ type gathered struct {
 	Processes []string `json:"processes"`
 	// Secrets are the paths of people's keys and apps' tokens.
 	Secrets []string `json:"secrets"`
+	// Outside are the paths of keys that are in an HSM.
+	Outside []string `json:"outside"`
 	// Lacks names the other processes of the members whose keys the kit has.
 	Lacks []string `json:"lacks"`
 }
@@ -39,6 +43,10 @@ Unpack it with tar in an empty network directory. With its bucket, a member's ki
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, math.MaxInt),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+			// A directory that is absent may be a disk that is not mounted.
+			if _, err := os.Stat(filepath.Dir(args[0])); err != nil {
+				return hint.Next(err, "make or mount the kit's directory")
+			}
 			files, result, err := a.gather(network, args[1:])
 			if err != nil {
 				return err
@@ -47,7 +55,7 @@ Unpack it with tar in an empty network directory. With its bucket, a member's ki
 			if err != nil {
 				return err
 			}
-			result.File = args[0]
+			result.File, result.Outside = args[0], files.Outside()
 			if err := identity.WriteSecret(result.File, packed); errors.Is(err, fs.ErrExist) {
 				return hint.Next(fmt.Errorf("%s exists, and may have the only copy of a key", result.File),
 					"give the new kit another name")
@@ -117,6 +125,10 @@ func (g *gathered) print(w io.Writer) {
 	}
 	for _, path := range g.Secrets {
 		fmt.Fprintln(w, " ", path)
+	}
+	if len(g.Outside) > 0 {
+		fmt.Fprintln(w, "It has only the public half of these keys, so back up their HSM too:")
+		fmt.Fprintln(w, " ", strings.Join(g.Outside, "\n  "))
 	}
 	if len(g.Lacks) > 0 {
 		fmt.Fprintf(w, "Other kits must have the keys of %s.\n", strings.Join(g.Lacks, ", "))

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -67,8 +70,27 @@ func TestAKitHasWhatCannotBeMadeAgainAndNothingThatAges(t *testing.T) {
 	other := filepath.Join(kits, "other.tar")
 	o.Expect("kit "+one, 1, "may have the only copy of a key")
 	has(one, node(0)...)
+	unmounted := filepath.Join(kits, "unmounted")
+	if o.Expect("kit "+filepath.Join(unmounted, "a.tar"), 1, "mount"); netfile.Has(unmounted) {
+		t.Error("the kit has gone to this machine's own disk")
+	}
 	o.Expect("kit "+other+" port.node9", 1, `no process "port.node9"`)
 	o.Expect("kit "+other+" --keys "+t.TempDir(), 1, "holds no key")
 	o.Must(os.WriteFile(o.Layout.ProcessKey("port.node1"), []byte("damaged"), 0o600))
 	o.Expect("kit "+other, 1, "the key of port.node1")
+}
+
+func TestAKitSaysWhichOfItsKeysAreInAnHSM(t *testing.T) {
+	t.Parallel()
+	o, kits := testnet.New(t), t.TempDir()
+	o.OK("init", "--engine", "comet")
+	if said := o.OK("kit", filepath.Join(kits, "files.tar")); strings.Contains(said, "public half") {
+		t.Errorf("no key is in an HSM, but:\n%s", said)
+	}
+	l := o.Network().Ledger("port")
+	validator := filepath.Join("keys/processes/port.node1/validators", l.Validators[1].String()+".key")
+	o.Must(os.WriteFile(filepath.Join(o.Layout.Dir, validator), signer.Validator.File(l.Validators[1]), 0o600))
+	o.Must(os.WriteFile(o.Layout.AdminKey("port"), signer.Admin.File(identity.Public(identity.NewKey())), 0o600))
+	o.Expect("kit "+filepath.Join(kits, "outside.tar"), 0,
+		"only the public half of these keys, so back up their HSM too: keys/ledgers/port/admin.key "+validator+" Keep")
 }

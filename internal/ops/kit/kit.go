@@ -6,6 +6,7 @@ package kit
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -73,6 +74,17 @@ func (k Kit) AddPeople(layout netfile.Layout) ([]string, error) {
 		"ledgers/*/admin.key*", "ledgers/*/tokens/*.token", "members/*/record.key*")
 	maps.Copy(k, people)
 	return slices.Sorted(maps.Keys(people)), err
+}
+
+// Outside returns the paths of the files that stand for a key in an HSM.
+func (k Kit) Outside() []string {
+	paths := []string{}
+	for _, path := range slices.Sorted(maps.Keys(k)) {
+		if block, _ := pem.Decode(k[path]); block != nil && block.Type == identity.OutsideKey {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // add takes the files under a directory that match. A directory that does not exist has none, but one that cannot be
