@@ -28,6 +28,9 @@ const asFerry = "FERRY_TEST_AS_FERRY"
 // patience bounds each wait, so that a test fails with its own message and does not hang.
 const patience = 90 * time.Second
 
+// startPatience is for a start, which may be that of a whole network.
+const startPatience = 4 * patience
+
 // Troublesome has the contracts with which a test stages failures.
 func Troublesome() map[string]contract.Contract {
 	return map[string]contract.Contract{
@@ -238,7 +241,11 @@ func (o *Operator) Start(only ...string) {
 			specs[i].Env = append(specs[i].Env, "FERRY_MEMORY="+o.Layout.Dir)
 		}
 	}
-	o.Must(o.Group.StartAll(o.Context(), specs))
+	ctx, cancel := context.WithTimeout(o.Context(), startPatience)
+	defer cancel()
+	if err := o.Group.StartAll(ctx, specs); err != nil {
+		o.Fatalf("start %d processes: %v", len(specs), err)
+	}
 }
 
 // KeepPorts keeps other tests off a network's ports. The claim that comes with a new network lasts only a minute.
