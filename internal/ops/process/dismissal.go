@@ -53,6 +53,10 @@ func isRelisted(dismissal error) bool { return errors.As(dismissal, new(relisted
 // isListedFor reports whether the latest validators in the node's network file are those of a generation's order.
 func (w witnesses) isListedFor(in Generation, untrusted [][]byte) bool {
 	roots := w.Ledger.Roots()
+	// The operator hands that file out while the node runs, and may have done so a moment ago.
+	if network, err := netfile.Load(w.Layout.File); err == nil && network.Ledger(w.Ledger.Name) != nil {
+		roots = network.Ledger(w.Ledger.Name).Roots()
+	}
 	return len(roots) > 1 && slices.ContainsFunc(unseatingsIn(untrusted), func(u unseating) bool {
 		return u.Generation == in && u.Order != nil && roots[len(roots)-1].Equal(seatedBy(w.process, u.Order))
 	})
