@@ -44,7 +44,7 @@ other generation are stopped for good.`,
 			if err != nil {
 				return err
 			}
-			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done, source.Order) })
+			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done, source.Order, !named.IsZero()) })
 		}),
 	}
 	generationFlag(cmd, &named)
@@ -60,7 +60,7 @@ other generation are stopped for good.`,
 	return cmd
 }
 
-func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, order *process.Reseating) {
+func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, order *process.Reseating, joined bool) {
 	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
 	fmt.Fprintf(w, "The ledger goes on in generation %s.\n", done.Generation)
 	printUnstopped(w, &done.Recovered)
@@ -80,14 +80,26 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, 
 	if order != nil {
 		nodes, which = len(order.Validators), "new validators"
 	}
+	needed, need := holdersNeeded(nodes, which)
+	lacking := needed - len(done.Here)
+	switch {
+	case lacking <= 0:
+	case !joined:
+		fmt.Fprintf(w, "%s So run this with that --generation on %d more, from among %s.\n",
+			need, lacking, strings.Join(done.Elsewhere, ", "))
+	case lacking == 1:
+		fmt.Fprintf(w, "%s With the machine that began the generation, that is enough.\n", need)
+	default:
+		fmt.Fprintf(w, "%s Unless so many have it by now, run this on more machines.\n", need)
+	}
+	fmt.Fprintln(w, "Then start every node.")
+}
+
+// holdersNeeded returns how many nodes must have a recovery's data before the others copy it, and says so.
+func holdersNeeded(nodes int, which string) (needed int, sentence string) {
 	share, needed := "Over half", nodes/2+1
 	if nodes <= 4 {
 		share, needed = "Over a third", nodes/3+1
 	}
-	if len(done.Here) < needed {
-		fmt.Fprintf(w, "%s of the %s need this data, which is %d of %d. Unless so many have it by now, run this with "+
-			"that --generation on more machines, from among those of %s.\n",
-			share, which, needed, nodes, strings.Join(done.Elsewhere, ", "))
-	}
-	fmt.Fprintln(w, "Then start every node.")
+	return needed, fmt.Sprintf("%s of the %s need this data, which is %d of %d.", share, which, needed, nodes)
 }

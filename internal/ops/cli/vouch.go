@@ -42,6 +42,10 @@ the --generation that it prints.`,
 						done.Generation)
 				}
 				printUnstopped(w, done)
+				if needed, need := holdersNeeded(len(ledger.Nodes), "nodes"); needed > 1 && named.IsZero() &&
+					ledger.Traits().Consensus {
+					fmt.Fprintf(w, "%s If fewer have it, copy its directory to more of them.\n", need)
+				}
 				if len(done.Elsewhere) > 0 && named.IsZero() {
 					fmt.Fprintf(w, "On the machines of %s, run:\n  ferry vouch %s --generation %s\n",
 						strings.Join(done.Elsewhere, ", "), ledger.Name, done.Generation)

@@ -111,7 +111,8 @@ func (p *process) withArchive() (*process, error) {
 	archive, err := p.toldArchive()
 	if err != nil {
 		return nil, hint.Next(fmt.Errorf("no other node has said where the archive of %s is: %w", p.Ledger.Name, err),
-			"copy `archive`, `archive_versioned` and `off_site` into %s from the admin's network file", p.Layout.File)
+			"copy archive.json from the kit of any of its nodes, or set `archive`, `archive_versioned` and `off_site` "+
+				"in %s", p.Layout.File)
 	}
 	next, l := *p, *p.Ledger
 	next.Ledger, l.Archive, l.ArchiveVersioned, l.OffSite = &l, archive.Place, archive.Versioned, archive.OffSite

@@ -46,7 +46,7 @@ func historyOf(p *process) (history.Config, error) {
 	}
 	if err != nil {
 		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err),
-			"see docs/operate/history.md")
+			"see docs/operate/bucket.md")
 	}
 	if p.Listener == nil {
 		config.Archive = config.Archive.Whole()

@@ -41,16 +41,18 @@ func newStopper(ctx context.Context, p *process, command string, data comet.End)
 	} else if p.isAbsent(archiveName(p.Ledger)) {
 		s.doubt = errors.New("the archive was named as absent")
 	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
-		hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
-		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite && hasRules)
+		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite)
 	}
 	return s
 }
 
 // survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
 // the same, since some of its validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isFenced bool) {
+func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isOffSite bool) {
 	gated, errGated := site.Gated(ctx)
+	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
+	// An empty node knows no rules, but only those that have a fence make gates.
+	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
 	gates, err := site.Gates(ctx, data.Generation)
 	isCovered := gates.Covers(data.Tip.Root)
 	// A generation that has made no block may have no gates yet. Those of the one before then stand for them.
