@@ -239,3 +239,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
+- [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
