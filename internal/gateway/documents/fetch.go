@@ -18,6 +18,7 @@ import (
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
@@ -275,15 +276,18 @@ func (f *fetch) take(
 		f.head.Manifest = manifest
 		return nil
 	}
+	kept := append(spare.Get(len(sealed))[:0], sealed...)
 	storing.Go(func() error {
-		part, err := cipher.Open(uint32(number), sealed)
+		part, err := cipher.Open(uint32(number), kept)
 		if err != nil || !f.head.Has(number-1, part) {
 			return errFalse
 		}
 		if err := f.shelf.put(ctx, f.head.partName(number-1), part); err != nil {
+			// The store's client may still be reading the buffer.
 			return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)
 		}
 		f.moved.WithLabelValues("fetched").Add(float64(len(part)))
+		spare.Put(kept)
 		return nil
 	})
 	return nil

@@ -9,11 +9,11 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 
 	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/carriage"
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/wire/document"
 )
 
@@ -68,14 +68,8 @@ func (h *head) partName(position int) string {
 	return partName(h.service, h.folder, position, h.Parts[position])
 }
 
-// buffers each hold a part, or a sealed one.
-var buffers = sync.Pool{New: func() any { return new([document.PartBytes + document.SealOverhead]byte) }}
-
-func borrow() []byte { return buffers.Get().(*[document.PartBytes + document.SealOverhead]byte)[:] }
-
-func giveBack(buffer []byte) {
-	buffers.Put((*[document.PartBytes + document.SealOverhead]byte)(buffer[:cap(buffer)]))
-}
+// borrow returns a buffer for a part, or a sealed one.
+func borrow() []byte { return spare.Get(document.PartBytes + document.SealOverhead) }
 
 func (s shelf) put(ctx context.Context, name string, content []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
@@ -245,7 +239,7 @@ func (s shelf) readParts(
 			if r.err == nil {
 				r.err = take(r.part)
 			}
-			if giveBack(r.buffer); r.err != nil {
+			if spare.Put(r.buffer); r.err != nil {
 				return r.err
 			}
 		case <-ctx.Done():

@@ -18,6 +18,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/limit"
 )
@@ -252,7 +253,7 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 			err = tooLarge()
 		}
 		if ended = len(part) < document.PartBytes; err != nil || len(part) == 0 {
-			giveBack(buffer)
+			spare.Put(buffer)
 			break
 		}
 		if u.Size += uint64(len(part)); u.whole != nil {
@@ -269,7 +270,7 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 				return err // The store's client may still be reading the buffer.
 			}
 			u.moved.WithLabelValues("uploaded").Add(float64(len(part)))
-			giveBack(buffer)
+			spare.Put(buffer)
 			return nil
 		})
 	}

@@ -14,6 +14,7 @@ import (
 
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	"tidewater.example/ferry/internal/transport/carriage"
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -120,10 +121,10 @@ func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchReq
 			if failure := supplied.GetFailure(); failure != "" {
 				return connect.Errorf(connect.CodeUnavailable, "%.300s", failure)
 			}
-			carriage.Passed.Add(uint64(len(supplied.GetPiece())))
 			if err := send(supplied.GetPiece()); err != nil {
 				return err
 			}
+			spare.Put(supplied.GetPiece())
 			gone = nil // Its supply has a stream of its own.
 			stalled.Reset(patience)
 		case <-gone:
@@ -207,6 +208,7 @@ func (b *Board) choose(fetcher Party, fetch *carriagev1.FetchRequest) *stand {
 }
 
 // Supply takes the pieces of an errand that the party was given. A fetch that has had all it wants ends it.
+// The board owns each piece that is received, and gives its buffer back.
 func (b *Board) Supply(who Party, receive func() (*carriagev1.SupplyRequest, error)) error {
 	supplied, err := receive()
 	if err != nil {

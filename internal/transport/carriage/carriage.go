@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/api/ferry/carriage/v1/carriagev1connect"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/wire/document"
 )
 
@@ -107,7 +108,7 @@ func (all *Links) take(node ledger.Node) (*link, error) {
 	return l, nil
 }
 
-// Take gets one piece, and may keep it.
+// Take gets one piece, whose buffer is used again once it returns.
 type Take func(piece []byte) error
 
 // Fetch passes on the pieces that come, up to as many as were asked for.
@@ -127,10 +128,10 @@ func (all *Links) Fetch(ctx context.Context, node ledger.Node, fetch *carriagev1
 			} else if err != nil {
 				return err
 			}
-			Passed.Add(uint64(len(response.GetPiece())))
 			if err := take(response.GetPiece()); err != nil {
 				return err
 			}
+			spare.Put(response.GetPiece())
 		}
 		return nil
 	})

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	pool "github.com/libp2p/go-buffer-pool"
 
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -213,7 +213,7 @@ func (c *conn) write() error {
 		if unuse(answered); err != nil {
 			return err
 		}
-		pool.Put(out)
+		spare.Put(out)
 	}
 }
 
@@ -266,7 +266,7 @@ func (c *conn) read() error {
 			return err
 		}
 		if c.first = false; h.kind != kindMessage {
-			pool.Put(body)
+			spare.Put(body)
 		} else if h.length >= largeBytes {
 			c.noteBulk(int(h.length))
 			// Its receiver goes first, so that a burst waits in the kernel and passes through one buffer.

@@ -20,8 +20,9 @@ import (
 	"io"
 	"time"
 
-	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/ferry/internal/transport/spare"
 )
 
 // Protocol is the name by which TLS negotiates this format.
@@ -104,8 +105,8 @@ func grow(buffer []byte, more int) []byte {
 	if cap(buffer)-len(buffer) >= more {
 		return buffer
 	}
-	larger := append(pool.Get(max(len(buffer)+more, leastBufferBytes))[:0], buffer...)
-	pool.Put(buffer)
+	larger := append(spare.Get(max(len(buffer)+more, leastBufferBytes))[:0], buffer...)
+	spare.Put(buffer)
 	return larger
 }
 
@@ -113,7 +114,7 @@ func grow(buffer []byte, more int) []byte {
 func readBody(from io.Reader, length int) (body []byte, err error) {
 	for len(body) < length && err == nil {
 		have := len(body)
-		step := min(length-have, max(3*have, 1<<20))
+		step := min(length-have, max(3*have, spare.LargeBytes))
 		body = grow(body, step)[:have+step]
 		_, err = io.ReadFull(from, body[have:])
 	}

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
-	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/proto"
 
+	"tidewater.example/ferry/internal/transport/spare"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/gauge"
 )
@@ -141,7 +141,7 @@ func (s *stream) Receive(message any) error {
 		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length,
 			s.limit)
 	}
-	defer pool.Put(p.body)
+	defer spare.Put(p.body)
 	if err := s.conn.config.Decode(p.body, message.(proto.Message)); err != nil {
 		return connect.Errorf(connect.CodeInvalidArgument, "cannot decode the message: %v", err)
 	}

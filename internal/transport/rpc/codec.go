@@ -50,7 +50,7 @@ func Bounded(maxFields int, decode Decoder) Decoder {
 const MaxLedgerFields = 1 << 16
 
 // DecodeLedgerMessage decodes within that bound.
-var DecodeLedgerMessage = Bounded(MaxLedgerFields, proto.Unmarshal)
+var DecodeLedgerMessage = Bounded(MaxLedgerFields, decodeSparingly)
 
 // BinaryCodec is Connect's codec for binary protobuf, with another decoder.
 type BinaryCodec struct {
