@@ -47,6 +47,14 @@ A lone call from four validators with off-site blocks to a simulated ledger, in 
 
 | | Key in a file | SoftHSM | +5 ms | +30 ms | +120 ms |
 |---|---|---|---|---|---|
-| Four shared cores, at a load of 60 to 100 | 317 | 297 | 301 | 419 | 2,074 |
+| A new network's first 15 calls | 317, 340, 312 | 297, 288, 343 | 301, 324, 150 | 419, 446, 428 | 2,074, 2,008, 2,108 |
+| Its next 15, in three other runs | 78, 83, 77 | | 161, 154, 151 | | |
+
+They ran on four shared cores of a machine whose load was 60 to 100. Why a network's first calls are slower with either kind of key was not traced. With one of the four signers paused, the next 15 took 110, 133 and 97.
+
+Four of the 135 calls at +5 ms took 1.1 to 6.9 s, as did one with a paused signer, and none with files. No signature had taken a second. A further 140 calls at a lower load had no such case. When some came again, the
+load had just leapt to 150, and consensus and the copies were slow alike. So the machine is the likely cause, which is not proved.
+
+One of four signers that started at once on one SoftHSM token did not find it, and exited. SoftHSM seems to hide a token while another process logs in, so a signer now tries for a second or two before it gives up.
 
 No real HSM was tried. Modules that cannot change a label, or have no Ed25519, will not do.

@@ -5,9 +5,11 @@ package hsm
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/miekg/pkcs11"
 
@@ -31,13 +33,21 @@ type Token struct {
 	pairs map[identity.PublicKey]pair
 }
 
+var errPIN = errors.New("the token has refused this PIN")
+
 // Open logs in.
 func Open(config Config) (*Token, error) {
 	t := &Token{config: config, module: pkcs11.New(config.Module)}
 	if t.module == nil {
 		return nil, fmt.Errorf("--module %s cannot be loaded as a PKCS#11 library; check it with ldd", config.Module)
 	}
-	return t, t.logIn()
+	// SoftHSM hides a token for a moment while another process logs in to it.
+	err := t.logIn()
+	for tries := 1; err != nil && !errors.Is(err, errPIN) && tries < 8; tries++ {
+		time.Sleep(rand.N(300 * time.Millisecond))
+		err = t.logIn()
+	}
+	return t, err
 }
 
 func (t *Token) logIn() error {
@@ -92,7 +102,7 @@ func (t *Token) showPIN() error {
 	}
 	version := fmt.Sprint(t.config.Label, t.config.PINFile, info.ModTime().UnixNano(), info.Size())
 	if refused, _ := os.ReadFile(t.config.RefusedFile); string(refused) == version {
-		return errors.New("the token has refused this PIN, which is not tried again until the file is written again")
+		return fmt.Errorf("%w, which is not tried again until the file is written again", errPIN)
 	}
 	pin, err := identity.LoadToken(t.config.PINFile)
 	if err != nil {
@@ -104,7 +114,7 @@ func (t *Token) showPIN() error {
 	if errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
 		return nil
 	} else if err != nil && strings.Contains(err.Error(), "CKR_PIN_") {
-		return errors.Join(err, os.WriteFile(t.config.RefusedFile, []byte(version), 0o600))
+		return errors.Join(fmt.Errorf("%w: %w", errPIN, err), os.WriteFile(t.config.RefusedFile, []byte(version), 0o600))
 	}
 	return err
 }
