@@ -114,7 +114,8 @@ func (t *Token) showPIN() error {
 	if errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
 		return nil
 	} else if err != nil && strings.Contains(err.Error(), "CKR_PIN_") {
-		return errors.Join(fmt.Errorf("%w: %w", errPIN, err), os.WriteFile(t.config.RefusedFile, []byte(version), 0o600))
+		return errors.Join(fmt.Errorf("%w: %w", errPIN, err),
+			os.WriteFile(t.config.RefusedFile, []byte(version), 0o600))
 	}
 	return err
 }
