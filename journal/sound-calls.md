@@ -66,4 +66,6 @@ The code is the part of [`onset.patch`](../experiments/overload/README.md#rules-
 The scenarios ran side by side on four cores each of a 32-core machine, in turn with `9000d3d1`, by [`floods.sh`](../experiments/overload/floods.sh). The scripts have no seeds, and ran on four cores of a busy machine.
 `database.py` ran three times, as a copy that splits its first phase at 10 s. The stall held every sync of three CometBFT ledgers and their gateways, under 720 calls a second.
 
+The slowest calls of `surge` wait at the hub for their votes, up to 7 s where 99% wait 5 s at most. That tail was not traced.
+
 In `surge.py` a quiet call has a median of 1.4 s during the flood, against 0.3. It crosses the hub's full links several times, [behind whole deliveries](pulling-links.md#what-is-left). Nothing was tried for that.
