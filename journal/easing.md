@@ -42,3 +42,26 @@ But their median gap stayed at 233 ms, the machine had 7% idle where the former 
 
 So the growth now follows the size of the shortage: a third of the share by which the wait is too long, and a quarter at most. The gap comes back by an eighth, and a block is full at 300 steps, which only hubs reach.
 The three parts were not timed apart.
+
+## The result
+
+These are whole trials of `instant-small` on 32 cores, in turns, after a short one to warm the machine. `e230aef6` also has the other changes since `9000d3d1`, to blocks, workers and grants, so the gain is not easing's alone.
+Each build ran under its own bench. None broke a promise, and no call expired or stalled.
+
+| Build | Seed | Calm median | p99.9 in calm | Cut-off | Patching | Hung | Refused | Stolen, s |
+|---|---|---|---|---|---|---|---|---|
+| `9000d3d1` | 7121 | 718 | 1,541 | 7,991 | 1,810 | 2,090 | 119 | 36 |
+| `e230aef6` | 7121 | 660 | 1,094 | 2,044 | 1,693 | 2,010 | None | 42 |
+| `9000d3d1` | 7122 | 639 | 1,097 | 2,202 | 1,925 | 2,144 | None | 14 |
+| `e230aef6` | 7122 | 647 | 1,095 | 1,959 | 1,492 | 1,638 | None | 25 |
+
+With seed 7122 a fault drew both gateways of one small member, whose calls the bench then leaves out, in both builds.
+
+| Miss | Roofline | What is between them |
+|---|---|---|
+| Median in calm, 600 | About 570 | Gaps were 200 ms up to their p90, so easing is no part of it. A block takes 105 ms from its cut to its attestation, where the floor is 83, and each ms counts three times. |
+| At the cut-off, 1,500 | About 900 with cores to spare | The machine has 14% idle with members' gaps at up to 500 ms, and a hub's block takes 300 ms. Only cheaper calls can close that. |
+| Patching, 1,500 | About 1,100: calm, and one lost slot | The slowest calls are sent from 73 to 76 s, while 40 nodes start. Gaps are then 500 ms, and a few of 650. |
+| Hung, 1,500 | About 1,400 | The slowest are not sent when the nodes hang, but at 108 s, when all 40 wake and copy. A few gaps are then 750 ms, which is more than easing makes. |
+
+Those longest gaps were not traced. The likely cause is the turn of a node that has just come back, and is the busiest on the machine. Its siblings could pass it over for its first turns, as they do one that is absent. That was not built.

@@ -23,3 +23,18 @@ Those gains are counted, and none was timed alone. A lost packet on a thin route
 | Owner and standby on different nodes | A link serves all of a relay's sources, each with another partner, and every restart shuffles them. |
 | A delivery before the new node's greeting | It saves one round trip, but a relay keeps no bytes that it has sent, and would have to guess the cursor. |
 | A second connection for near links too | Their handshake takes less than the probe. |
+
+## The result
+
+`scenarios/far-silence.toml` ran under `experiments/members/distant.py`, on four cores of a machine whose load was 40 to 210. Each figure is one trial's p99.9 in ms, for seeds 1 to 3, and calm had 1,100 to 1,300 unless the machine was full.
+The builds ran in turns within each series, and differ in other changes too.
+
+| Series | Build | While nodes hang | While they restart |
+|---|---|---|---|
+| First | Before | 2,343, 3,234 and 2,996 | 2,281, 1,618 and 2,075 |
+| | All but the change after a move | 2,731, 2,257 and 1,881 | 1,535, 2,970 and 1,302 |
+| Second | Before | 2,067, 2,452 and 3,317 | 1,257, 1,381 and 1,510 |
+| | All | 3,499, 1,709 and 2,124 | 1,445, 1,411 and 2,147 |
+
+In the trial with 3,499, every ledger's blocks took half a second for a while before the second hang, so that was most likely the machine. A hop that waited for a move mostly took 0.7 to 1.0 s, and once 1.6, where it had taken 1.2 to 2.4.
+**The second connection shows no gain here.** The noise is larger than its 0.4 s, and a standby covers most restarts.

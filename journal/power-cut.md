@@ -22,7 +22,7 @@ That matters only if the bucket has gone back too, and neither keeper has the bl
 
 ## The result
 
-The scenario was halved to 30 members with three down, and 15 calls a second. Each row is one run on four shared cores, so the difference may be noise. No call failed. The whole scenario has not run on 32 cores.
+The scenario was halved to 30 members with three down, and 15 calls a second. Each row is one run on four shared cores, so the difference may be noise. No call failed.
 
 | Build | Every process served after | The last call that waited was heard after | CPU in those 30 s |
 |---|---|---|---|
@@ -30,6 +30,15 @@ The scenario was halved to 30 members with three down, and 15 calls a second. Ea
 | After | 8.9 s | 25.1 s | 105 s |
 
 The cores were full for most of that time. From 11 to 19 s after the boot, handshakes were still 27% of the nodes' CPU, and listing the archive 8%.
+
+The whole scenario then ran twice on 32 cores. No call failed, and no command was given. Times count from the boot.
+
+| Build | Seed | Half of the nodes answered | Nine in ten | From every process serving to the last call that waited |
+|---|---|---|---|---|
+| `ed9050d6` | 64 | 7.2 s | 9.1 s | 3.4 s |
+| A few changes later | 7102 | 8.3 s | 10.3 s | 6.2 s |
+
+In the first, every process served after 7 s, and the cores were full for 9 s. So the target of 30 s is met with no change, and the 70 s that were once seen were those of four cores.
 
 ## What is left
 
