@@ -38,10 +38,12 @@ In a fresh clone the README's commands passed. `go test ./...` took 11 minutes, 
 
 ## What was wrong
 
-Nothing lost a call or gave a wrong answer. Each of these has a test that failed before its fix.
+Nothing lost a call, and the first of these was the only wrong answer. Each has a test that failed before its fix.
 
 | What happened | Now |
 |---|---|
+| `call --attach` looks its key up, uploads, and sends. If an earlier attempt was saved in between, the same file had another ID, and the command said that the call was not saved and advised a new key. **That would have paid twice.** Three of four runs at once said so. | After such a conflict it compares the files with the saved call's, and sends again. |
+| The upload of a call that was not saved could not be erased, since nothing printed its ID. A search found three such copies. | The error has the IDs. |
 | The image's user could write to none of its directories, so only the chart could run it. | It owns its two, and `/tmp` is open to it. |
 | `ferry kit` made a missing directory. A kit for a disk that was not mounted would stay on the machine. | It refuses. |
 | A kit listed an HSM's keys as if it had them. | It names those of which it has only the public half. |
@@ -58,7 +60,7 @@ The page on documents promised the same ID for the same key and file, which hold
 
 - A gateway starts although its bucket for documents does not exist. It logs errors and refuses uploads with the reason, but `doctor` finds nothing. To refuse the start would also stop the calls that have no document.
 - While a third of the signers hang, `doctor` also reports `few copies`, with advice about the archive.
-- `--attach` uploads again each time that its call is not saved, and prints no ID. Nobody can then erase those copies before the sweep, a day later.
+- A run of `--attach` that finds its call saved only after its upload leaves that copy to the sweep, a day later.
 - `vouch` does not say that the archive has later blocks than its data. I stopped the nodes in turn and vouched for the first, which was 11 blocks behind. A second vouch, on the right data, mended that.
 - A restore of a ledger that has been settled with first advises `--without` or `--accept-loss`. With those it gives the real reason.
 - Neither of two nodes with one key says that the other exists.

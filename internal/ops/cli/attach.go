@@ -8,6 +8,7 @@ import (
 	"mime"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -133,18 +134,19 @@ func afresh(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(cmd.Context(), wait)
 }
 
-// attachToCall takes a call's one list of files, or one for each leg.
+// attachToCall takes a call's one list of files, or one for each leg. compared says that the key had a saved call.
 func attachToCall(
-	ctx context.Context, cmd *cobra.Command, c *client.Client, call *client.Call, given ...[]string,
-) error {
+	cmd *cobra.Command, c *client.Client, call *client.Call, given [][]string,
+) (compared bool, err error) {
 	var earlier *ferryv1.CallStatus
-	for i, files := range given {
-		var err error
-		if earlier == nil && call.Key != "" && len(files) > 0 {
-			if earlier, err = c.Lookup(ctx, call.From, call.Key); err != nil {
-				return hint.Next(err, "nothing was sent, so run this again")
-			}
+	if call.Key != "" && len(slices.Concat(given...)) > 0 {
+		ctx, cancel := afresh(cmd)
+		defer cancel()
+		if earlier, err = c.Lookup(ctx, call.From, call.Key); err != nil {
+			return false, hint.Next(err, "run this again with the same key")
 		}
+	}
+	for i, files := range given {
 		if len(call.Legs) == 0 {
 			call.Attachments, err = attach(cmd, c, call.From, files, earlier.GetAttachments())
 		} else if legs := earlier.GetDeal().GetLegs(); i < len(legs) {
@@ -153,10 +155,55 @@ func attachToCall(
 			call.Legs[i].Attachments, err = attach(cmd, c, call.From, files, nil)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return earlier.GetIndex() > 0, nil
+}
+
+// uploadsOf returns the IDs that attach has made for a call. Only those come with a size.
+func uploadsOf(call client.Call) (ids []string) {
+	all := slices.Clone(call.Attachments)
+	for _, leg := range call.Legs {
+		all = append(all, leg.Attachments...)
+	}
+	for _, a := range all {
+		if a.Size > 0 {
+			ids = append(ids, a.Id)
+		}
+	}
+	return ids
+}
+
+// attachAndSend saves a call with its files. An earlier attempt may be saved during an upload, with other IDs for the
+// same files. So a conflict counts only once the files have been compared with the saved call's.
+func attachAndSend(cmd *cobra.Command, c *client.Client, call client.Call, given [][]string) (client.Saved, error) {
+	var uploads []string
+	for again := false; ; again = true {
+		compared, err := attachToCall(cmd, c, &call, given)
+		if err != nil {
+			return client.Saved{}, err
+		}
+		uploads = append(uploads, uploadsOf(call)...)
+		ctx, cancel := afresh(cmd)
+		saved, err := c.Send(ctx, call)
+		if cancel(); err == nil {
+			return saved, nil
+		} else if len(uploads) == 0 {
+			return saved, afterSend(err, call)
+		}
+		refusal, refused := errors.AsType[*client.Refusal](err)
+		inDoubt := refused && refusal.Cause == ferryv1.Cause_CAUSE_CONFLICT && !compared
+		if inDoubt && !again {
+			continue
+		}
+		err = fmt.Errorf("%w; unless they are erased or a call names them, its uploads stay for a day: %s", err,
+			strings.Join(uploads, ", "))
+		if inDoubt {
+			return saved, hint.Next(err, "that may be this very call, so run this again with the same key")
+		}
+		return saved, afterSend(err, call)
+	}
 }
 
 // filesOfLegs sorts arguments of the form TO=FILE by leg.

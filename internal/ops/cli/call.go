@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -51,12 +52,9 @@ func (a *app) callCommand() *cobra.Command {
 		call.Payload, err = readPayload(cmd, args[2:], payloadFile)
 		return err
 	}
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.appCommand(cmd, func(_ context.Context, c *client.Client, args []string) error {
 		call.From, call.To = args[0], args[1]
-		if err := attachToCall(ctx, cmd, c, &call, *files); err != nil {
-			return err
-		}
-		return a.sendCall(cmd, c, call, *detach)
+		return a.sendCall(cmd, c, call, *detach, *files)
 	})
 }
 
@@ -71,18 +69,29 @@ func addCallFlags(cmd *cobra.Command, call *client.Call) (detach *bool) {
 	return flags.Bool("detach", false, "return once the call is saved")
 }
 
-func (a *app) sendCall(cmd *cobra.Command, c *client.Client, call client.Call, detach bool) error {
+// afterSend adds the next step to the error of a call that may not be saved.
+func afterSend(err error, call client.Call) error {
+	failed, ok := errors.AsType[*client.CallError](err)
+	if !ok || !errors.Is(err, client.ErrUnknown) {
+		return hint.Next(err, "put the cause right, and send it under a new key")
+	}
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
+		return hint.Next(err, "it may have run, so do not send it under a new key until the records of %s "+
+			"show that it has not", cmp.Or(call.To, "its legs"))
+	}
+	return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
+}
+
+func (a *app) sendCall(cmd *cobra.Command, c *client.Client, call client.Call, detach bool, files ...[]string) error {
 	ctx, cancel := afresh(cmd)
 	defer cancel()
-	saved, err := c.Send(ctx, call)
-	if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
-		if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
-			return hint.Next(err, "it may have run, so do not send it under a new key until the records of %s "+
-				"show that it has not", cmp.Or(call.To, "its legs"))
-		}
-		return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
-	} else if err != nil {
-		return hint.Next(err, "put the cause right, and send it under a new key")
+	saved, err := attachAndSend(cmd, c, call, files)
+	if err != nil {
+		return err
+	}
+	if len(slices.Concat(files...)) > 0 {
+		ctx, cancel = afresh(cmd)
+		defer cancel()
 	}
 	var status *ferryv1.CallStatus
 	show := printCall

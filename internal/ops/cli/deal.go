@@ -70,12 +70,9 @@ func (a *app) dealCommand() *cobra.Command {
 		files, err = filesOfLegs(call.Legs, *attached)
 		return err
 	}
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.appCommand(cmd, func(_ context.Context, c *client.Client, args []string) error {
 		call.From = args[0]
-		if err := attachToCall(ctx, cmd, c, &call, files...); err != nil {
-			return err
-		}
-		return a.sendCall(cmd, c, call, *detach)
+		return a.sendCall(cmd, c, call, *detach, files...)
 	})
 }
 
