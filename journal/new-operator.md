@@ -31,7 +31,7 @@ One caller on each of the first two sent a call with a document to a module on t
 The port then went for good, with a call and its document open. The settlement rolled that back once, and a restore of the port was refused. The bank was restored once more, with its signers' state kept.
 
 Deals with the peer on 0.6.0 committed, with a document on the other leg. One for that peer itself was not saved. A cancelled call's document could be erased only after the cancel.
-After the erasures, none of those documents' bytes was on the bank's disks, in the archives or in its bucket with versions, and an earlier proof still matched the file.
+After the erasures, a search of the bank's disks, the archives and its bucket with versions found the bytes only in the uploads of three attempts that were never saved, and an earlier proof still matched the file.
 A token that may only read could neither upload nor erase over plain HTTP, with a certificate as its login.
 
 In a fresh clone the README's commands passed. `go test ./...` took 11 minutes, on four cores that it shared with other tests. The demo ran from the Debian package's files, and from a clone of a `file://` URL, outside either.
@@ -58,7 +58,7 @@ The page on documents promised the same ID for the same key and file, which hold
 
 ## Left as it is
 
-- A gateway starts although its bucket for documents does not exist. It logs errors and refuses uploads with the reason, but `doctor` finds nothing. To refuse the start would also stop the calls that have no document.
+- A gateway starts although its bucket for documents does not exist. It logs errors and refuses uploads with the reason, but `doctor` finds nothing. To refuse the start would also stop the calls that have no document. It is a [known issue](../docs/known-issues.md).
 - While a third of the signers hang, `doctor` also reports `few copies`, with advice about the archive.
 - A run of `--attach` that finds its call saved only after its upload leaves that copy to the sweep, a day later.
 - `vouch` does not say that the archive has later blocks than its data. I stopped the nodes in turn and vouched for the first, which was 11 blocks behind. A second vouch, on the right data, mended that.
