@@ -31,4 +31,20 @@ The connectors hold only IDs: bytes in PostgreSQL would outlive an erasure in it
 ## Memory
 
 Each hop holds about 5 MiB of a transfer, but made garbage so fast that the collector gave a relay 128 MiB of room, and it grew by 187 MiB. Smaller ranges hardly helped: 12 parts in place of 32 left 158 MiB.
-[The room](quiet-memory.md) is now 16 MiB while documents make most of the garbage.
+Cutting [the room](quiet-memory.md) to 16 MiB while documents pass still left over 100. A heap profile showed why: a node allocated 2.7 GiB to pass on 1.
+
+- **1.7 GiB were frames, though those were pooled.** A piece is a little over 1 MiB, so it was read into 1 MiB and then moved to 2. And a `sync.Pool` keeps a buffer of each size for each thread,
+  which no other thread can take, so the harm grew with the cores. `internal/transport/spare` has one list for each large size, and its sizes leave room for framing. Buffers of up to 512 KiB are pooled as they were.
+- **1 GiB was protobuf's copy of each piece.** That copy now goes into a spare buffer, which the hop gives back once it has sent the piece on.
+
+The node now allocates 24 MiB in its whole life. These are the MiB that `BenchmarkLargest` added with directories, one figure a trial, with `GOMAXPROCS=32` on four cores of a busy machine:
+
+| | The worse node | The relay | The worst gateway |
+|---|---|---|---|
+| Before | 132, 74 | 70, 52 | 88, 45 |
+| Shared lists alone | 51 | 43 | 50 |
+| Pieces in pooled buffers alone | 109 | 24 | 97 |
+| **Both** | 29, 33 | 23, 24 | 40, 48 |
+
+A piece could point into its frame and save a copy, but then a frame would have two owners. That was not built. An upload's messages are still garbage at its gateway, so gateways keep the room of 16 MiB.
+Nodes and relays no longer need it.

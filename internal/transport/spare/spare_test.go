@@ -14,7 +14,7 @@ func TestABufferHasOneOwnerAtATime(t *testing.T) {
 	for owner := range byte(8) {
 		owners.Go(func() {
 			for _, length := range []int{
-				0, 1, smallBytes, smallBytes + 1, LargeBytes, LargeBytes + 1, 2 * LargeBytes, 2*LargeBytes + 1, LargeBytes,
+				0, 1, smallBytes, smallBytes + 1, LargeBytes, LargeBytes + 1, 2 * LargeBytes, 2*LargeBytes + 1,
 			} {
 				Put(make([]byte, length))
 				buffer, own := Get(length), bytes.Repeat([]byte{owner}, length)
