@@ -152,3 +152,8 @@ No call was missed, and no promise broken.
 | The ledgers' CPU a call, µs | 853, 788, 733 | 893, 800, 814 |
 
 The copy is now nine tenths of that hub's turn. Two further runs of four validators at 7 MB/s crashed, emptied and paused one, and twice crashed all. They broke no promise.
+
+## The second question
+
+Since the first table a hub runs its parts during a copy, and there are changes to [easing](easing.md), to [credit](credit.md), to what validators read back from the archive, and to workers' failover. Each was measured on one machine, where no host is slow and no link is long.
+**Do the hubs' blocks still grow at the cut-off, and where has the bottleneck moved?** That takes the same hosts.
