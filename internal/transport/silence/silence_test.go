@@ -43,7 +43,7 @@ func (p *peer) await(length time.Duration) bool {
 }
 
 func TestAHungPeerIsFoundInAFewRoundTrips(t *testing.T) {
-	for trip, within := range map[time.Duration]time.Duration{ms: 90 * ms, 150 * ms: 700 * ms} {
+	for trip, within := range map[time.Duration]time.Duration{ms: 90 * ms, 150 * ms: 420 * ms} {
 		withPeer(t, trip, func(t *testing.T, p *peer) {
 			if p.await(time.Minute); p.verdicts.Load() > 0 || p.probes.Load() > 80 {
 				t.Errorf("a slow answer cost %d probes and %d verdicts", p.probes.Load(), p.verdicts.Load())
@@ -124,4 +124,13 @@ func TestAHandshakeAcrossAnOceanIsWaitedFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMoveFromAFarPeerAddsNoRoundTripsToTheWait(t *testing.T) {
+	withPeer(t, 200*ms, func(t *testing.T, p *peer) {
+		p.trip.Store(int64(time.Hour))
+		if p.Succeed(p.Watch); !p.await(800 * ms) {
+			t.Error("it is not silent after four round trips")
+		}
+	})
 }
