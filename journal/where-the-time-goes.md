@@ -19,7 +19,7 @@ The clocks were set once beforehand, and agreed within 4 ms. About 20 processes 
 
 A block needs four trips of 1 ms, two syncs of 1 ms, and then two requests in turn to a bucket that takes 15 to 40 ms, by a quorum of its validators. That is about 70 ms.
 A call needs three blocks, its route's round trip, two trips to its gateway, and a worker's 20 to 200 ms if it has one. Computing and sending count as nothing: at the cut-off Ferry has 600 cores for 180 cores' work.
-`experiments/members/where.py` draws those for the trial's own calls, and prints the tables from the bench's report, whose [terms](../docs/review/scenarios.md#where-the-time-goes) they use.
+`experiments/members/where.py` draws those for the trial's own calls, and prints the tables from the bench's report, whose [terms](../docs/review/scenarios.md#where-the-time-goes) they use. Both trials' reports are beside it.
 
 | The limit, ms | p50 | p99 | p99.9 |
 |---|---|---|---|
@@ -157,3 +157,116 @@ The copy is now nine tenths of that hub's turn. Two further runs of four validat
 
 Since the first table a hub runs its parts during a copy, and there are changes to [easing](easing.md), to [credit](credit.md), to what validators read back from the archive, and to workers' failover. Each was measured on one machine, where no host is slow and no link is long.
 **Do the hubs' blocks still grow at the cut-off, and where has the bottleneck moved?** That takes the same hosts.
+
+## The second table
+
+This is `c05bde1c` with seed 90417, once, on other hosts of that kind. It made 4,312,938 calls and broke no promise. **It missed the target in every window, and by more than the first:** 2.33% of its calls were refused, expired or stalled.
+The hypervisors stole 15%. In calm the median call took 2.8 times the limit, or 1.6 times that with the pace.
+
+|  | Calm | Cut-off | Patching | Silent-host | Lost-host |
+| --- | --- | --- | --- | --- | --- |
+| **Calls:** p50, p99, p99.9, ms | 1,034, 3,326, 8,121 | 1,680, never, never | 1,099, never, never | 1,018, never, never | 1,002, 9,893, never |
+| heard within 2.5 s | 96.84% | 59.24% | 85.58% | 90.91% | 91.63% |
+| refused, expired, stalled | 0, 0, 0 | 54,941, 12,025, 1,111 | 9,578, 1,176, 62 | 8,227, 323, 138 | 3,440, 633, 357 |
+| **A call's phases:** p50, p99, and the mean of the slowest 1%, ms |  |  |  |  |  |
+| sent, to the source's cut | 129, 661, 531 | 157, 10,857, 18,122 | 138, 2,413, 3,369 | 133, 2,375, 2,735 | 131, 1,513, 1,552 |
+| saved: cut to attested | 125, 821, 857 | 152, 4,283, 4,804 | 130, 3,793, 3,748 | 124, 3,018, 2,738 | 124, 2,659, 2,280 |
+| carried, to the destination's cut | 185, 723, 371 | 253, 9,084, 480 | 188, 2,011, 621 | 180, 2,143, 407 | 177, 1,879, 531 |
+| arrived, to the cut with a worker's vote | 0, 859, 525 | 0, 6,713, 123 | 0, 1,402, 1,610 | 0, 727, 958 | 0, 920, 1,718 |
+| decided: cut to attested | 134, 1,050, 492 | 204, 6,693, 148 | 146, 3,793, 678 | 132, 3,018, 398 | 134, 2,710, 624 |
+| carried back, to the source's cut | 177, 627, 622 | 228, 3,681, 3,320 | 182, 2,981, 3,026 | 175, 2,350, 2,084 | 175, 2,109, 1,887 |
+| settled: cut to attested | 122, 712, 1,464 | 147, 3,871, 2,216 | 127, 3,706, 2,981 | 123, 2,816, 2,431 | 122, 2,659, 2,125 |
+| told to the app | 2, 145, 48 | 5, 607, 144 | 3, 187, 220 | 3, 187, 222 | 3, 161, 106 |
+| **The ledgers' means: half, 90%, the last, ms** |  |  |  |  |  |
+| sent, to the source's cut | 112, 140, 378 | 116, 174, 14,866 | 118, 166, 1,958 | 115, 150, 1,847 | 115, 147, 1,123 |
+| saved: cut to attested | 113, 161, 567 | 123, 199, 5,334 | 125, 189, 2,927 | 114, 175, 2,803 | 112, 172, 2,070 |
+| carried, to the destination's cut | 179, 214, 373 | 240, 288, 6,456 | 180, 225, 1,469 | 169, 205, 1,531 | 178, 212, 1,125 |
+| arrived, to the cut with a worker's vote | 0, 160, 328 | 0, 203, 1,154 | 0, 180, 563 | 0, 173, 361 | 0, 173, 663 |
+| decided: cut to attested | 114, 163, 604 | 124, 200, 5,327 | 127, 189, 2,681 | 114, 178, 2,723 | 112, 170, 2,057 |
+| carried back, to the source's cut | 175, 203, 385 | 226, 286, 4,066 | 173, 219, 2,306 | 162, 206, 2,098 | 171, 202, 1,609 |
+| settled: cut to attested | 110, 155, 773 | 119, 188, 2,817 | 122, 184, 2,759 | 111, 172, 2,408 | 110, 167, 2,103 |
+| told to the app | 2, 10, 102 | 2, 14, 479 | 2, 11, 142 | 3, 10, 162 | 2, 12, 96 |
+| **The nodes' means: half, 90%, the last** |  |  |  |  |  |
+| cut to decided, ms | 20.6, 44.7, 298.5 | 24.0, 60.2, 1,394.6 | 24.5, 55.2, 445.4 | 21.0, 51.1, 1,206.4 | 19.7, 45.0, 571.4 |
+| executing, ms | 2.0, 11.4, 176.8 | 2.9, 15.3, 1,172.2 | 2.2, 11.0, 293.6 | 2.0, 14.5, 319.5 | 1.9, 12.1, 322.0 |
+| copying to the archive, ms | 76.9, 115.9, 483.5 | 79.4, 149.3, 4,166.3 | 80.5, 137.5, 2,696.6 | 76.5, 145.9, 2,803.4 | 75.0, 125.5, 1,035.0 |
+| stored to attested, ms | 84.1, 118.0, 415.7 | 86.7, 151.2, 4,254.9 | 86.5, 127.2, 1,913.8 | 84.5, 122.7, 2,752.9 | 82.6, 126.0, 1,036.4 |
+| a thread's wait for its turn, ms | 0.2, 0.7, 2.0 | 0.2, 0.7, 2.1 | 0.2, 0.8, 2.3 | 0.2, 0.7, 2.5 | 0.2, 0.7, 2.3 |
+| **The hosts: half, 90%, the most** |  |  |  |  |  |
+| computing, % | 22.1, 29.6, 37.8 | 25.6, 33.3, 39.2 | 24.4, 31.2, 44.0 | 23.3, 29.9, 41.7 | 23.9, 29.8, 39.8 |
+| in system calls, % | 18.0, 23.2, 28.4 | 20.0, 25.6, 34.2 | 18.5, 22.6, 28.2 | 17.5, 21.3, 27.3 | 17.9, 22.2, 27.0 |
+| in interrupts, % | 3.3, 3.7, 4.1 | 3.6, 4.1, 4.6 | 3.4, 4.0, 4.6 | 3.4, 4.0, 4.4 | 3.4, 3.9, 4.6 |
+| stolen, % | 13.3, 32.4, 54.0 | 10.6, 28.7, 50.4 | 9.8, 35.2, 48.7 | 12.5, 33.5, 57.0 | 11.6, 34.5, 54.4 |
+| idle for the disk, % | 1.6, 2.1, 2.8 | 1.4, 1.9, 2.3 | 1.5, 1.8, 2.5 | 1.5, 2.1, 6.9 | 1.5, 2.0, 2.8 |
+| idle, % | 36.3, 56.7, 60.0 | 34.0, 49.2, 57.2 | 36.9, 51.3, 59.3 | 38.3, 52.7, 74.0 | 39.2, 52.2, 58.8 |
+| used by the network's processes, % | 28.0, 36.9, 43.6 | 31.3, 39.5, 44.6 | 29.7, 35.9, 49.9 | 27.7, 35.2, 47.0 | 28.1, 34.0, 45.9 |
+| used by the load and buckets, % | 5.7, 8.7, 12.7 | 6.1, 10.7, 15.8 | 5.8, 9.1, 13.0 | 5.5, 8.4, 12.5 | 5.8, 8.5, 11.9 |
+| some thread waits for a core, % | 29.9, 50.2, 59.4 | 33.5, 52.8, 63.6 | 30.8, 49.3, 63.2 | 27.2, 48.8, 63.1 | 28.6, 50.7, 60.8 |
+| some thread waits for the disk, % | 4.8, 9.7, 18.9 | 3.8, 8.9, 18.3 | 3.9, 9.9, 16.6 | 4.2, 10.2, 22.2 | 4.0, 9.0, 20.6 |
+| the disk is busy, % | 27.9, 42.3, 58.9 | 24.0, 39.7, 58.6 | 24.3, 41.6, 58.8 | 25.9, 41.0, 65.0 | 24.9, 41.4, 62.2 |
+| sent, MB/s | 40.9, 52.7, 69.2 | 64.4, 83.1, 133.8 | 48.0, 84.2, 113.3 | 46.6, 75.9, 102.7 | 48.5, 82.0, 108.8 |
+| segments sent again, % | 0.0, 0.0, 0.2 | 0.0, 0.1, 0.2 | 0.0, 0.1, 0.2 | 0.0, 0.0, 0.2 | 0.0, 0.0, 0.2 |
+| a bucket's request over its delay, ms | 1.7, 4.4, 19.7 | 1.7, 8.1, 33.3 | 1.3, 4.4, 28.0 | 1.3, 5.8, 27.9 | 1.2, 4.2, 22.4 |
+| the latest sample, ms | 4.1, 17.2, 62.7 | 4.6, 19.8, 57.7 | 5.4, 30.3, 50.3 | 3.7, 16.8, 112.7 | 5.3, 18.3, 67.3 |
+| **What met the slowest 1%** |  |  |  |  |  |
+| a fault | 0% | 12% | 0% | 0% | 0% |
+| a machine waited for its disk | 0% | 0% | 0% | 0% | 0% |
+| a machine's cores were full | 0% | 0% | 0% | 0% | 0% |
+| a machine's time was stolen | 100% | 88% | 100% | 100% | 100% |
+| none of these | 0% | 0% | 0% | 0% | 0% |
+| **By the most stolen from a call's hosts:** calls; p50, p99, p99.9, ms |  |  |  |  |  |
+| under 5% | 0 | 0 | 0 | 0 | 0 |
+| under 10% | 1; 543, 543, 543 | 565; 1,161, 1,750, 1,950 | 10; 791, 929, 929 | 19; 639, 827, 827 | 351; 760, 1,181, 1,234 |
+| under 20% | 8,033; 854, 1,384, 1,663 | 70,763; 1,370, never, never | 16,921; 839, 1,532, never | 9,576; 785, 1,203, 1,383 | 19,921; 802, 1,232, 1,424 |
+| under 40% | 193,210; 902, 2,447, 3,619 | 498,953; 1,458, never, never | 213,229; 918, 4,408, never | 181,712; 880, 1,893, 2,570 | 286,778; 882, 1,611, 2,099 |
+| more | 198,999; 1,273, 4,140, 8,394 | 448,711; 2,638, never, never | 489,213; 1,290, never, never | 408,990; 1,127, never, never | 553,271; 1,107, 11,349, never |
+
+| Seconds until | Half, 90%, the last | The last |
+|---|---|---|
+| hosts started | 14.6, 17.4, 20.0 | node66 |
+| nodes voted again after patching | 1.5, 2.4, 11.8 | hub-1.node6 |
+| nodes voted again after lost-host | 3.0, 3.8, 5.9 | hub-5.node1 |
+| ledgers drained | 1.1, 3.4, 5.0 | member-36 |
+
+## What moved, and what did not
+
+| | First | Second |
+|---|---|---|
+| Median in calm, ms | 1,109 | 1,034 |
+| A member's gaps in calm that were over 350 ms | 14% | 1% |
+| Restarted nodes voted: half, 90%, the last, s | 2.8, 8.1, 28.9 | 1.5, 2.4, 11.8 |
+| A hub's cut to decided at the cut-off, ms a MB, at the median hub | 21 | 14 |
+| A hub's bucket's host sent, from patching on, MB/s | 106 | 82 |
+| Calls refused in calm | 81 | None |
+| CPU a call, ms | 7.7 | **8.4** |
+| Calls heard within 2.5 s | 88.1% | **83.4%** |
+| Calls refused, expired or stalled | 26,724 | **100,339** |
+
+Each column is one trial on its own hosts, and the second has many changes, so no row is one change's gain.
+
+**The last were last because of their bucket's host.** `hub-4`'s had 39 to 52% stolen from the cut-off to the end, and was idle for 8 to 10%. It took in about 50 MB/s, so seven copies of a block took 100 to 134 ms a MB.
+That hub's blocks then mostly took 1 to 4 s even at the usual load, whichever of its nodes were fast. It had 40% of all late calls and two thirds of the missed ones, and after the cut-off no fault met its slowest calls.
+On such a bucket up to six of its validators also wrote the same checkpoint, which took each 4 to 9 s.
+
+The other hubs still missed. Without `hub-4`'s calls, about 97.8, 65, 92.7, 99.0 and 98.3% were heard in time in the five windows.
+
+## What stands in the way
+
+**Every validator of a hub sends each block whole to the bucket, and the next block waits for five of the seven.** A hub at the cut-off therefore needs a bucket that takes in over 110 MB/s, and about twice that for its blocks to stay small.
+Here a bucket is one process on a host that also runs 16 nodes and its own tunnels. Over the twelve hubs and five windows of each trial, the time of a copy followed that host's idle share, with a correlation of -0.87 and -0.89.
+With what was stolen from the hub's own nodes, the correlation was 0.15 and 0.42.
+
+| The bucket's host was idle for | Over 45% | 35 to 45% | 25 to 35% | 15 to 25% | Less |
+|---|---|---|---|---|---|
+| First trial: a copy's ms a MB beyond 60 ms, at the median; cases | 21; 26 | 27; 15 | 38; 14 | 53; 5 | |
+| Second trial | 17; 12 | 30; 8 | 36; 18 | 70; 13 | 94; 9 |
+
+At 14 MB/s a hub is full once all its work takes 71 ms a MB. In the second trial's cut-off, `hub-7` and `hub-11` had sound enough hosts, and each had under 500 late calls of about 80,000. `hub-1`, `hub-4` and `hub-6` had 69,000 to 83,000.
+
+The second trial had far more cases on full hosts. Some of that is the draw of hosts, and some may be Ferry's: it eases less, made 15% more blocks in calm, and took 8% more cores. These trials cannot tell the two apart.
+
+What is left to try, in this order:
+
+1. **A trial whose buckets have hosts of their own,** as a provider's do. It would be no gain of Ferry's, but would show whether anything else misses the target. No trial shows that it is met on sound hosts.
+2. **Fewer bytes in a hub's copies.** Each of the [options above](#a-shorter-turn-for-a-hub) that saves some changes what a restore can count on, or costs a request.
+3. **Cheaper blocks.** Small ledgers make five a second for a dozen steps each. Every core that they spare is one that the slowest host does not lack.
