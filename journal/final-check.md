@@ -45,7 +45,7 @@ This check added:
 ## Can it fail?
 
 `storm check DIR NAME` plants one of 38 false answers in a record. In that of seed 7203 it caught 36. The other two had been put where they were no lie: on a leg's acceptance, and on a document that had been asked to be erased.
-They now choose their place, and a refused erasure no longer excuses a missing document.
+They now choose their place, and a refused erasure no longer excuses a missing document. In the record of seed 7241 it caught all 38.
 
 A fault was also planted in Ferry: its broker did not wait for a call's documents. Seed 7207 then failed with 75 findings.
 
@@ -58,7 +58,7 @@ Neither bug lost a call.
 - **A deal's outcome had two forms** (seed 7206). A resend that waited got the legs' documents, and the stream and the listing did not. Seed 7202 had shown the difference, and it was at first taken for intended and left out of the comparison.
   All three now show them, and the comparison is exact again.
 
-Reading the last merges found nothing more. One thing is worth knowing: a validator takes a block for attested if its time is the attested one's. Another history can have that time only if a faulty validator runs in both at once.
+Reading the last merges found nothing more: kept pairs, summonses after a lost gateway, signing attested blocks, a restore's kept reading, the connector's lighter checks, checkpoints' schedule, and parts that run during a copy.
 
 ## Runs
 
@@ -74,5 +74,12 @@ Each ran once. All storms of the checker had MinIO and off-site blocks.
 | 7206 | `3321f51f` | Small windows, the old peer upgraded, old and empty disks | **Failed:** the deal's two forms |
 | 7207 | `3321f51f` | The planted fault | Failed, as it must |
 | 7211 to 7215 | `08e4b16f` | `databases/storm-with-withdrawals` | All passed, with 6,000 to 10,000 rows each |
-| 7211 to 7215 | `08e4b16f` | `databases/storm` | **Four failed**, and in 7213 a PostgreSQL server did not start in time. That script forbids a cancelled row to end as `not_saved`, which the manual allows. |
+| 7211 to 7215 | `08e4b16f` | `databases/storm` | **Four failed**, and in 7213 a PostgreSQL server did not start in time. That script forbids a cancelled row to end as `not_saved`, which the manual allows. It prints ten findings, and all were of that kind. |
+| 7216 | `bb77e0f8` | `databases/storm` again, `storm-of-restores`, `storm-across-releases`, and six scripts of restores and failovers | The first failed as before. The other eight passed. |
 | 7221 to 7223 | `01ba1804` | `databases/live-upgrade`, 31 steps | The new script's own mistakes spoiled two. The third passed, with 8,194 rows and 227 calls of the chain. |
+| 7231 to 7233 | `df0d7d2f` | Built by mistake with the planted fault | Two failed on documents alone, and the third was stopped. They count for nothing. |
+| 7241 | `e230aef6` | Three lost sites of which two return, two reseats and a rotation, with a liar and killed restores | Passed, 7,904 outcomes |
+| 7242 | `e230aef6` | Two simulated ledgers with reorganisations, and modules on two ledgers | Passed, 7,153 |
+| 7243 | `e230aef6` | Large blocks and slow handlers at five times the rate | Passed, 32,171 |
+| 7244 | `e230aef6` | An old peer, every process killed at once, a vouch, a site that returns | Passed, 6,181 |
+| 7245 | `e230aef6` | Small windows and short deadlines | Passed, 16,595 |
