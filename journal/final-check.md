@@ -83,3 +83,4 @@ Each ran once. All storms of the checker had MinIO and off-site blocks.
 | 7243 | `e230aef6` | Large blocks and slow handlers at five times the rate | Passed, 32,171 |
 | 7244 | `e230aef6` | An old peer, every process killed at once, a vouch, a site that returns | Passed, 6,181 |
 | 7245 | `e230aef6` | Small windows and short deadlines | Passed, 16,595 |
+| 7246 | `e230aef6` | Bursts and faults, each followed by silence | Passed, 275 |
