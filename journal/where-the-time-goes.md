@@ -270,3 +270,9 @@ What is left to try, in this order:
 1. **A trial whose buckets have hosts of their own,** as a provider's do. It would be no gain of Ferry's, but would show whether anything else misses the target. No trial shows that it is met on sound hosts.
 2. **Fewer bytes in a hub's copies.** Each of the [options above](#a-shorter-turn-for-a-hub) that saves some changes what a restore can count on, or costs a request.
 3. **Cheaper blocks.** Small ledgers make five a second for a dozen steps each. Every core that they spare is one that the slowest host does not lack.
+
+## The third question
+
+**With the hubs' buckets on hosts of their own, does anything else miss the target, and what?** One machine holds an eighth of the members and has no long links, so it cannot say.
+The smallest cluster that changes only this is the same 75 hosts and the one that checks, and twelve more, four at each site. Each of those serves one hub's bucket (`--bucket-hosts`).
+They have eight cores too, since a bucket keeps its objects in memory and its traffic goes through tunnels on its own cores. **This placement is no gain of Ferry's.** It changes the bench, and adds 96 cores.

@@ -47,7 +47,7 @@ func Command(engines ...chain.Engine) *cobra.Command {
 }
 
 func (c *commandLine) prepareCommand() *cobra.Command {
-	var hosts []string
+	var hosts, forBuckets []string
 	var leader string
 	var basePort int
 	command := &cobra.Command{
@@ -56,7 +56,7 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 		Example: "  ferry bench prepare scenarios/peak.toml --dir net --hosts 10.0.0.1,10.0.0.2,10.0.0.3",
 		Args:    cli.Arguments(1, 1),
 		RunE: c.withScenario(func(command *cobra.Command, s *scenario.Scenario) error {
-			if err := Prepare(s, layoutOf(command), hosts, leader, basePort, c.Engines...); err != nil {
+			if err := Prepare(s, layoutOf(command), hosts, forBuckets, leader, basePort, c.Engines...); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.ErrOrStderr(),
@@ -68,6 +68,8 @@ func (c *commandLine) prepareCommand() *cobra.Command {
 	command.Flags().Int64Var(&c.seed, "seed", 0, "use this seed, not the file's")
 	command.Flags().StringSliceVar(&hosts, "hosts", nil,
 		"the names or addresses of the machines that run the network, each with @SITE if they are far apart")
+	command.Flags().StringSliceVar(&forBuckets, "bucket-hosts", nil,
+		"further machines, written like --hosts, that each serve only the bucket of the next ledger at its site")
 	command.Flags().StringVar(&leader, "leader", "",
 		"the `host` that gathers the record, checks and reports; it may be one apart (default the first of --hosts)")
 	command.Flags().IntVar(&basePort, "base-port", 7000, "the first port used on each host")

@@ -50,23 +50,26 @@ func preparedPaths(layout netfile.Layout) (description, key string) {
 
 // Prepare writes a scenario's network for several machines into a directory that each will get a copy of.
 // Each place is HOST or HOST@SITE. The leader need not be one of them, and is the first if it is empty.
-// It listens on basePort, and nodes take the ports after that.
+// It listens on basePort, and nodes take the ports after that. The places in forBuckets each serve only a bucket.
 func Prepare(
-	s *scenario.Scenario, layout netfile.Layout, places []string, leader string, basePort int, engines ...chain.Engine,
+	s *scenario.Scenario, layout netfile.Layout, places, forBuckets []string, leader string, basePort int,
+	engines ...chain.Engine,
 ) error {
 	var hosts []string
 	sites := map[string]string{}
-	for _, place := range places {
+	for _, place := range slices.Concat(places, forBuckets) {
 		host, site, hasSite := strings.Cut(place, "@")
 		if err := netfile.CheckName(site); hasSite && err != nil {
 			return fmt.Errorf("the site of host %s: %w", host, err)
 		}
 		hosts, sites[host] = append(hosts, host), site
 	}
-	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
-		return errors.New("--hosts needs a list of different names or addresses")
+	if len(places) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
+		return errors.New("--hosts needs a list of different names or addresses, and none may be in --bucket-hosts")
 	}
-	where := testbed.Hosts{Names: hosts, Sites: sites, BasePort: basePort + 1}
+	where := testbed.Hosts{
+		Names: hosts[:len(places)], ForBuckets: hosts[len(places):], Sites: sites, BasePort: basePort + 1,
+	}
 	if _, err := testbed.Generate(scenario.NewPlan(s), layout, where, engines...); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ func fullFile(layout netfile.Layout) string { return filepath.Join(layout.Dir, "
 // Hosts says where a network runs. The zero value is loopback, with ports chosen freely.
 type Hosts struct {
 	Names []string
+	// ForBuckets are further hosts. Each serves one ledger's bucket and runs nothing else.
+	ForBuckets []string
 	// Sites has the site of each host that is in one.
 	Sites    map[string]string
 	BasePort int

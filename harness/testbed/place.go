@@ -17,13 +17,14 @@ type placement struct {
 }
 
 // place gives each ledger that is at one site the hosts there that have the least to do, and its bucket the next.
-// Other nodes and the relays are dealt in turn.
+// The hosts for buckets go to the first such ledgers at their sites. Other nodes and the relays are dealt in turn.
 func (h Hosts) place(plan *scenario.Plan) (placement, error) {
-	if len(h.Names) == 0 || !slices.ContainsFunc(plan.Groups, func(g scenario.Group) bool { return g.OneSite }) {
+	oneSite := slices.ContainsFunc(plan.Groups, func(g scenario.Group) bool { return g.OneSite })
+	if len(h.Names) == 0 || !oneSite && len(h.ForBuckets) == 0 {
 		return placement{turns: h.Names}, nil
 	}
 	placed, work, weights := placement{buckets: map[int]string{}}, map[string]float64{}, weigh(plan)
-	sites, dealt, whole := h.bySite(), 0, 0
+	sites, spare, dealt, whole := h.bySite(), slices.Clone(h.ForBuckets), 0, 0
 	deal := func(count int) {
 		for range count {
 			placed.turns, dealt = append(placed.turns, h.Names[dealt%len(h.Names)]), dealt+1
@@ -47,13 +48,21 @@ func (h Hosts) place(plan *scenario.Plan) (placement, error) {
 		placed.turns = append(placed.turns, site[:nodes]...)
 		// A gateway with its load costs about as much as a node, and so does a bucket.
 		busy := slices.Concat(site[:nodes], site[:min(l.Gateways, nodes)])
-		if hasBucket(l, h) {
+		apart := slices.IndexFunc(spare, func(host string) bool { return h.Sites[host] == h.Sites[site[0]] })
+		if hasBucket(l, h) && apart >= 0 {
+			placed.buckets[number] = spare[apart]
+			spare = slices.Delete(spare, apart, apart+1)
+		} else if hasBucket(l, h) {
 			placed.buckets[number] = site[min(nodes, len(site)-1)]
 			busy = append(busy, placed.buckets[number])
 		}
 		for _, host := range busy {
 			work[host] += weights[number]
 		}
+	}
+	if len(spare) > 0 {
+		return placed, fmt.Errorf("no bucket is left for host %s: it needs a ledger at its site with one_site and "+
+			"archive_ms", spare[0])
 	}
 	deal(plan.MostRelays())
 	return placed, nil
