@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,7 +10,9 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 )
 
-func TestHubsAreSpreadOverTheHostsAndBucketsStandApart(t *testing.T) {
+// hubsAndPorts has four hubs and twenty ports, for eight hosts at each of two sites.
+func hubsAndPorts(t *testing.T) (*scenario.Plan, Hosts) {
+	t.Helper()
 	s, err := scenario.Parse("test", []byte(`name = "test"
 load_s = 1
 drain_s = 0
@@ -28,7 +31,12 @@ routes = [ { name = "in", from = "port", to = "hub", routes = 40, pairs = 40, sh
 		hosts.Names = append(hosts.Names, fmt.Sprint("host", i))
 		hosts.Sites[hosts.Names[i]] = fmt.Sprint("site", i/8)
 	}
-	network, err := Generate(scenario.NewPlan(s), netfile.In(t.TempDir()), hosts)
+	return scenario.NewPlan(s), hosts
+}
+
+func TestHubsAreSpreadOverTheHostsAndBucketsStandApart(t *testing.T) {
+	plan, hosts := hubsAndPorts(t)
+	network, err := Generate(plan, netfile.In(t.TempDir()), hosts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,5 +59,37 @@ routes = [ { name = "in", from = "port", to = "hub", routes = 40, pairs = 40, sh
 		if len(processes) > 2 {
 			t.Errorf("%s runs %v", host, processes)
 		}
+	}
+}
+
+func TestAHostForABucketServesOneAtItsSiteAndRunsNothingElse(t *testing.T) {
+	plan, hosts := hubsAndPorts(t)
+	hosts.ForBuckets = []string{"a", "b", "c", "d"}
+	for i, host := range hosts.ForBuckets {
+		hosts.Sites[host] = fmt.Sprint("site", i/2)
+	}
+	network, err := Generate(plan, netfile.In(t.TempDir()), hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var served []string
+	for _, l := range network.Ledgers {
+		if bucket, _ := l.ArchiveURL(); slices.Contains(hosts.ForBuckets, bucket.Hostname()) {
+			served = append(served, l.Name+" "+l.Site+" "+bucket.Hostname())
+		}
+	}
+	want := []string{"hub-0 site0 a", "hub-1 site1 c", "hub-2 site0 b", "hub-3 site1 d"}
+	if !slices.Equal(served, want) {
+		t.Errorf("the hosts for buckets serve %q, want %q", served, want)
+	}
+	for _, p := range network.Processes() {
+		if slices.Contains(hosts.ForBuckets, p.Host) {
+			t.Errorf("%s runs on %s", p.Name, p.Host)
+		}
+	}
+
+	hosts.Sites["d"] = "elsewhere"
+	if _, err = Generate(plan, netfile.In(t.TempDir()), hosts); !strings.Contains(fmt.Sprint(err), "for host d") {
+		t.Errorf("with a host for a bucket at a site without ledgers: %v", err)
 	}
 }
