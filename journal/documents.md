@@ -44,7 +44,10 @@ The node now allocates 24 MiB in its whole life. These are the MiB that `Benchma
 | Before | 132, 74 | 70, 52 | 88, 45 |
 | Shared lists alone | 51 | 43 | 50 |
 | Pieces in pooled buffers alone | 109 | 24 | 97 |
-| **Both** | 29, 33 | 23, 24 | 40, 48 |
+| **Both** | 29, 33, 32 | 23, 24, 24 | 40, 48, 52 |
 
 A piece could point into its frame and save a copy, but then a frame would have two owners. That was not built. An upload's messages are still garbage at its gateway, so gateways keep the room of 16 MiB.
 Nodes and relays no longer need it.
+
+The crossing's speed did not change beyond the noise: 131 to 156 MB/s before, and 111 to 179 after. In the scenario `documents`, one trial before took 3.0 ms of CPU a call when calm and 5.4 beside documents.
+Three after took 2.7 to 3.0, and 4.8 to 5.2. That earlier trial had the quietest machine and the best tail, with payments' p99 going from 678 to 814 ms. A quiet machine has yet to compare the two tails.
