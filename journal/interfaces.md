@@ -97,3 +97,46 @@ It carried 543 calls/s each way against the release's 649 and 654, on four share
 | Each vote, verdict and outcome asked whether every service has checked for a restore. | 4% | A run of them asks once. |
 | Two SQL functions were planned again at each use. | 2% | They are PL/pgSQL, which keeps its plans. |
 | Each of a call's four transactions had the server read its control file, as in the release. | 5% | A copy checks the cluster when it enlists. |
+
+### Against the release
+
+The packages ran side by side on 8, 8 and 16 cores of one AMD EPYC, three times each in turn. The machine's host withheld 3 to 219 s of CPU from a run, so a difference of a fifth means nothing. Each cell is the ratio of the medians of the rate,
+for gRPC, JSON and the Go client. The CPU is that of all processes, over the three. This build had only the first of the two changes to restores.
+
+| | 100 bytes | CPU | 200,000 bytes | CPU |
+|---|---|---|---|---|
+| A lone call | 0.99, 1.01, 1.00 | 0.99 to 1.11 | 1.01, 1.00, 1.02 | 0.92 to 0.97 |
+| Many callers | 1.05, 0.92, 0.91 | 0.96 to 1.14 | 1.11, 1.16, 1.05 | 0.77 to 0.81 |
+| Deals | 1.04, 0.93, 1.08 | 0.86 to 1.13 | 1.08, 1.11, 0.98 | 0.71 to 0.82 |
+| Long calls | 1.09, 0.92, 1.06 | 0.90 to 1.12 | 0.90, 1.08, 1.10 | 0.84 to 0.98 |
+| Look-ups | 1.10, 1.49, 0.78 | 0.92 to 1.04 | 1.12, 1.01, 1.01 | 0.91 to 1.08 |
+| Proofs | 1.65, 1.19, 0.53 | 0.89 to 1.18 | 1.06, 0.97, 0.91 | 0.97 to 1.12 |
+| Old outcomes | 1.04, 1.06, 0.69 | 1.01 to 1.06 | 1.00, 0.83, 0.87 | 0.97 to 1.15 |
+| Listing all | 1.02, 0.93, 0.82 | 0.98 to 1.05 | 1.00, 0.96, 1.06 | 1.00 to 1.03 |
+| Listing a rare peer | 1.16, 0.83, 0.96 | 0.92 to 1.06 | 1.03, 1.04, 0.95 | 0.97 to 1.03 |
+| A restore | 0.42 | | 0.72 | |
+
+| Calls/s each way | The release | Now |
+|---|---|---|
+| PostgreSQL | 2,268, 1,731, 1,837 | 2,041, 1,612, 1,941 |
+| Webhooks | 5,893, 3,371, 4,576 | 3,290, 3,488, 4,956 |
+
+The doubtful rows ran again on four shared cores, three times each. Old outcomes took 0.96 to 1.07 of the release's CPU, and a rare peer's listing 0.94 to 1.06.
+The webhook connector and its network took 7, 8 and 19% more CPU. Its profile has the release's shape, and no one cause showed.
+
+**A restore is still slower.** Once the second try no longer opened the copy again, it ran at 0.65 and 0.85 of the release's rate there, in 0.6 and 1.4 s at the median. The worst runs took 1.9 and 1.7 s.
+It writes the stops and asks its witnesses twice, and since checkpoints are [further apart](surveys.md) it can have more blocks to replay.
+
+### Wrong guesses
+
+- That large texts over JSON, and a rare peer's listing, had become slower by about 30%. Neither shows with like histories.
+- A first version filled each history as fast as it could, and found proofs a third dearer. A proof reads its whole block, so the fill now has an even rate, and the difference is gone.
+- It also gave all ledgers one pace, and many callers seemed a third slower. Each round took three blocks and not two. With paces that drift against each other, most of that is gone.
+
+### The worst gaps that remain
+
+| Gap | Cost | What would close it |
+|---|---|---|
+| A source lists a rare peer's calls by reading all of the service's outcomes. | 0.1 s for 8 calls among 80,000 | The catalog knows only the peer of a deal's first leg. A topic for each leg takes new rules. |
+| A listing reads results that it does not show. | 2 ms of CPU for a call with 200 KB | A block commits to its outcomes as one section, so a gateway must read all of it to check it. |
+| A proof builds its block's whole tree. | 8 ms of CPU in a block of 800 calls | A node could send the path. |
