@@ -122,7 +122,7 @@ for gRPC, JSON and the Go client. The CPU is that of all processes, over the thr
 | Webhooks | 5,893, 3,371, 4,576 | 3,290, 3,488, 4,956 |
 
 The doubtful rows ran again on four shared cores, three times each. Old outcomes took 0.96 to 1.07 of the release's CPU, and a rare peer's listing 0.94 to 1.06.
-The webhook connector and its network took 7, 8 and 19% more CPU. Its profile has the release's shape, and no one cause showed.
+The webhook connector and its network took 19, 8 and 6% more CPU. Its profile has the release's shape, and no one cause showed.
 
 **A restore is still slower.** Once the second try no longer opened the copy again, it ran at 0.65 and 0.85 of the release's rate there, in 0.6 and 1.4 s at the median. The worst runs took 1.9 and 1.7 s.
 It writes the stops and asks its witnesses twice, and since checkpoints are [further apart](surveys.md) it can have more blocks to replay.
