@@ -73,9 +73,9 @@ These are the calm starts of three scenarios, with seeds 701 to 703, on 32 cores
 `trade-small` is 9% dearer than the release, where the target was 30% cheaper. Its median latency is 1.53 s against 1.80, since workers now get early offers. Those are the likely cause of the gateways' rise, which was not run apart.
 It has no archive, so only the scrubber's change touches it. Its [roofline](cheaper-block.md#why-the-targets-are-missed) is about 500 µs.
 
-`instant-small` costs 3.1 times the release's `trade-small`, against a target of 1.5. One trial before the changes above gave 5,974 µs, so **they do not show in it**. Its hubs have about half the traffic of `instant`'s, and 30 s holds few checkpoints.
+`instant-small` costs 3.1 times the release's `trade-small`, against a target of 1.5. One trial before the changes above gave 5,974 µs, so **they do not show in it**. Its hubs have three fifths of the traffic of `instant`'s, and 30 s holds few checkpoints.
 Its roofline is about 1.5 ms by estimate. Of that, 0.4 is the bytes, the app and the broker as in `trade-small`. The rest is some 700 validators' blocks a second at the 2 ms of a bare model, five times the routes' blocks, and sealing and sending 70 KB.
-A light block is not measurably cheaper than the [7.6 ms](cheap-blocks.md) that it was.
+A light block was not timed again. Nothing here takes over 1% from its [7.6 ms](cheap-blocks.md), against a target of 4.5.
 
 `quiet` took 7.7, 7.7 and 7.2 s of CPU in 15.5 s, against 7.0, 6.5 and 6.3. The newer bench reads every node's metrics once in that time, which by a profile costs about 0.6 s. Without that the two profiles have the same shape.
 Its private memory is 3.6 GiB against 3.3, which was not traced.
