@@ -19,7 +19,7 @@ The clocks were set once beforehand, and agreed within 4 ms. About 20 processes 
 
 A block needs four trips of 1 ms, two syncs of 1 ms, and then two requests in turn to a bucket that takes 15 to 40 ms, by a quorum of its validators. That is about 70 ms.
 A call needs three blocks, its route's round trip, two trips to its gateway, and a worker's 20 to 200 ms if it has one. Computing and sending count as nothing: at the cut-off Ferry has 600 cores for 180 cores' work.
-`experiments/members/where.py` draws those for the trial's own calls, and prints the tables from the bench's report, whose [terms](../docs/review/scenarios.md#where-the-time-goes) they use. Both trials' reports are beside it.
+`experiments/members/where.py` draws those for the trial's own calls, and prints the tables from the bench's report, whose [terms](../docs/review/scenarios.md#where-the-time-goes) they use. The trials' reports are beside it.
 
 | The limit, ms | p50 | p99 | p99.9 |
 |---|---|---|---|
@@ -250,7 +250,7 @@ On such a bucket up to six of its validators also wrote the same checkpoint, whi
 
 The other hubs still missed. Without `hub-4`'s calls, about 97.8, 65, 92.7, 99.0 and 98.3% were heard in time in the five windows.
 
-## What stands in the way
+## What stood in the way
 
 **Every validator of a hub sends each block whole to the bucket, and the next block waits for five of the seven.** A hub at the cut-off therefore needs a bucket that takes in over 110 MB/s, and about twice that for its blocks to stay small.
 Here a bucket is one process on a host that also runs 16 nodes and its own tunnels. Over the twelve hubs and five windows of each trial, the time of a copy followed that host's idle share, with a correlation of -0.87 and -0.89.
@@ -265,9 +265,9 @@ At 14 MB/s a hub is full once all its work takes 71 ms a MB. In the second trial
 
 The second trial had far more cases on full hosts. Some of that is the draw of hosts, and some may be Ferry's: it eases less, made 15% more blocks in calm, and took 8% more cores. These trials cannot tell the two apart.
 
-What is left to try, in this order:
+That left these to try, in this order:
 
-1. **A trial whose buckets have hosts of their own,** as a provider's do. It would be no gain of Ferry's, but would show whether anything else misses the target. No trial shows that it is met on sound hosts.
+1. **A trial whose buckets have hosts of their own,** as a provider's do. It would be no gain of Ferry's, but would show whether anything else misses the target. It follows.
 2. **Fewer bytes in a hub's copies.** Each of the [options above](#a-shorter-turn-for-a-hub) that saves some changes what a restore can count on, or costs a request.
 3. **Cheaper blocks.** Small ledgers make five a second for a dozen steps each. Every core that they spare is one that the slowest host does not lack.
 
@@ -276,3 +276,98 @@ What is left to try, in this order:
 **With the hubs' buckets on hosts of their own, does anything else miss the target, and what?** One machine holds an eighth of the members and has no long links, so it cannot say.
 The smallest cluster that changes only this is the same 75 hosts and the one that checks, and twelve more, four at each site. Each of those serves one hub's bucket (`--bucket-hosts`).
 They have eight cores too, since a bucket keeps its objects in memory and its traffic goes through tunnels on its own cores. **This placement is no gain of Ferry's.** It changes the bench, and adds 96 cores.
+
+## The third table
+
+This is `c855e85a` with seed 90533, once, on 88 AMD EPYC hosts with 700 cores. It made 4,312,980 calls and broke no promise. **It missed the target at the cut-off, and met it in the other four windows,** where 8, 102, 29 and 13 calls were late.
+Over the whole run 99.06% were heard within 2.5 s. No call expired or stalled, and 827 were refused. A call took 7.5 ms of CPU, and in calm the median took 2.2 times the limit, or 1.2 times that with the pace.
+
+**These were also better hosts.** The hypervisors stole 10% of the 75 hosts' time, against 18 and 15% before. With another seed and a slightly later build as well, the trial does not say how much of the difference is the placement's.
+The rows for hosts cover those 75. For the buckets' twelve the report has only the time that was used or stolen, together: 8 to 22% over the run, and 11 to 24% at the cut-off. The clocks agreed within 2 ms.
+
+|  | Calm | Cut-off | Patching | Silent-host | Lost-host |
+| --- | --- | --- | --- | --- | --- |
+| **Calls:** p50, p99, p99.9, ms | 808, 1,306, 1,687 | 944, 4,729, 6,636 | 830, 1,564, 2,168 | 794, 1,208, 1,424 | 804, 1,499, 1,929 |
+| heard within 2.5 s | 100.00% | 96.27% | 99.99% | 100.00% | 100.00% |
+| refused, expired, stalled | 0, 0, 0 | 827, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| **A call's phases:** p50, p99, and the mean of the slowest 1%, ms |  |  |  |  |  |
+| sent, to the source's cut | 109, 251, 192 | 120, 599, 619 | 113, 320, 268 | 108, 216, 157 | 111, 266, 223 |
+| saved: cut to attested | 99, 227, 157 | 116, 955, 1,015 | 102, 327, 310 | 95, 182, 117 | 95, 299, 267 |
+| carried, to the destination's cut | 158, 348, 278 | 176, 953, 834 | 160, 379, 229 | 158, 321, 275 | 158, 345, 226 |
+| arrived, to the cut with a worker's vote | 0, 400, 216 | 0, 665, 565 | 0, 400, 207 | 0, 399, 243 | 0, 400, 236 |
+| decided: cut to attested | 104, 217, 140 | 130, 1,554, 713 | 106, 352, 213 | 100, 186, 121 | 100, 320, 175 |
+| carried back, to the source's cut | 159, 347, 306 | 175, 735, 695 | 160, 363, 282 | 160, 317, 283 | 159, 343, 290 |
+| settled: cut to attested | 98, 209, 157 | 115, 835, 876 | 101, 302, 304 | 94, 176, 113 | 94, 295, 254 |
+| told to the app | 1, 28, 19 | 2, 109, 84 | 2, 36, 15 | 2, 23, 4 | 2, 33, 20 |
+| **The ledgers' means: half, 90%, the last, ms** |  |  |  |  |  |
+| sent, to the source's cut | 107, 120, 170 | 108, 144, 439 | 109, 129, 220 | 108, 115, 158 | 108, 118, 152 |
+| saved: cut to attested | 90, 128, 169 | 99, 167, 730 | 95, 139, 221 | 88, 114, 148 | 89, 117, 207 |
+| carried, to the destination's cut | 170, 201, 241 | 191, 245, 535 | 170, 197, 251 | 167, 197, 227 | 166, 194, 217 |
+| arrived, to the cut with a worker's vote | 0, 145, 306 | 0, 155, 307 | 0, 151, 259 | 0, 143, 197 | 0, 146, 216 |
+| decided: cut to attested | 90, 127, 172 | 99, 168, 827 | 96, 139, 221 | 88, 113, 146 | 89, 118, 209 |
+| carried back, to the source's cut | 164, 194, 230 | 185, 234, 425 | 160, 191, 237 | 161, 189, 234 | 160, 190, 217 |
+| settled: cut to attested | 89, 126, 161 | 98, 165, 675 | 95, 135, 216 | 86, 112, 147 | 88, 115, 205 |
+| told to the app | 1, 6, 41 | 2, 10, 73 | 2, 7, 57 | 2, 5, 36 | 1, 6, 29 |
+| **The nodes' means: half, 90%, the last** |  |  |  |  |  |
+| cut to decided, ms | 11.7, 33.0, 1,269.8 | 15.0, 48.3, 1,183.9 | 13.8, 31.7, 608.1 | 10.8, 20.8, 839.0 | 10.7, 22.1, 275.0 |
+| executing, ms | 1.3, 9.1, 140.2 | 2.1, 16.1, 368.0 | 1.5, 10.1, 131.1 | 1.3, 7.1, 117.9 | 1.4, 5.4, 80.3 |
+| copying to the archive, ms | 66.8, 99.2, 275.7 | 70.3, 123.9, 445.4 | 70.3, 108.5, 250.8 | 65.5, 91.7, 626.4 | 65.9, 84.6, 222.0 |
+| stored to attested, ms | 73.7, 95.5, 137.7 | 77.1, 118.1, 267.2 | 75.1, 95.3, 137.4 | 72.0, 86.1, 636.0 | 72.3, 88.9, 168.0 |
+| a thread's wait for its turn, ms | 0.1, 0.6, 2.0 | 0.1, 0.6, 2.0 | 0.1, 0.4, 1.6 | 0.1, 0.3, 1.5 | 0.1, 0.4, 1.3 |
+| **The hosts: half, 90%, the most** |  |  |  |  |  |
+| computing, % | 21.2, 25.8, 27.4 | 25.9, 31.1, 33.4 | 23.3, 27.1, 29.3 | 21.7, 25.4, 28.7 | 21.8, 25.8, 30.4 |
+| in system calls, % | 17.6, 19.5, 20.8 | 19.8, 22.6, 24.1 | 17.9, 19.7, 22.2 | 16.9, 18.7, 19.9 | 17.1, 19.0, 20.5 |
+| in interrupts, % | 3.4, 3.8, 4.0 | 3.7, 4.2, 4.6 | 3.4, 3.8, 4.1 | 3.4, 3.7, 3.9 | 3.4, 3.8, 4.0 |
+| stolen, % | 4.7, 29.9, 48.5 | 6.3, 28.3, 47.5 | 6.2, 28.7, 47.3 | 4.6, 26.7, 49.8 | 5.0, 26.2, 45.1 |
+| idle for the disk, % | 1.3, 1.9, 2.7 | 1.3, 1.7, 2.5 | 1.3, 1.9, 2.7 | 1.3, 1.9, 2.8 | 1.2, 1.8, 3.8 |
+| idle, % | 48.9, 59.2, 66.6 | 40.7, 50.1, 58.0 | 47.0, 55.5, 62.3 | 50.3, 58.5, 64.3 | 49.9, 58.0, 65.5 |
+| used by the network's processes, % | 26.1, 31.8, 39.7 | 31.2, 37.0, 39.9 | 27.5, 32.6, 37.8 | 25.2, 30.5, 36.5 | 25.4, 30.1, 35.0 |
+| used by the load and buckets, % | 5.0, 7.0, 9.2 | 5.9, 8.1, 10.2 | 5.2, 7.2, 8.5 | 4.8, 6.8, 8.4 | 5.2, 6.8, 8.4 |
+| some thread waits for a core, % | 21.1, 39.0, 61.8 | 29.7, 48.0, 61.1 | 22.0, 39.7, 60.5 | 18.9, 33.3, 58.9 | 19.3, 34.3, 57.2 |
+| some thread waits for the disk, % | 2.6, 9.2, 17.6 | 3.1, 8.4, 17.9 | 3.0, 7.4, 20.9 | 2.7, 7.1, 20.0 | 2.5, 7.8, 14.7 |
+| the disk is busy, % | 18.6, 38.1, 60.8 | 21.2, 39.3, 61.7 | 21.0, 38.0, 67.1 | 19.1, 36.5, 65.7 | 18.5, 36.8, 56.1 |
+| sent, MB/s | 38.4, 50.2, 54.4 | 63.8, 85.8, 112.8 | 42.1, 67.2, 75.0 | 41.0, 61.3, 71.3 | 41.6, 59.9, 80.1 |
+| segments sent again, % | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.1 | 0.0, 0.0, 0.0 |
+| a bucket's request over its delay, ms | 1.1, 3.0, 6.4 | 1.3, 3.3, 8.5 | 0.9, 1.8, 5.6 | 0.9, 1.5, 5.0 | 0.9, 1.9, 4.9 |
+| the latest sample, ms | 1.9, 12.9, 34.1 | 3.2, 24.3, 98.5 | 3.2, 17.0, 37.8 | 1.9, 10.8, 86.1 | 2.1, 11.9, 26.9 |
+| **What met the slowest 1%** |  |  |  |  |  |
+| a fault | 0% | 14% | 96% | 24% | 2% |
+| a machine waited for its disk | 0% | 0% | 0% | 0% | 0% |
+| a machine's cores were full | 0% | 0% | 0% | 0% | 0% |
+| a machine's time was stolen | 91% | 86% | 4% | 62% | 97% |
+| none of these | 9% | 0% | 0% | 14% | 1% |
+| **By the most stolen from a call's hosts:** calls; p50, p99, p99.9, ms |  |  |  |  |  |
+| under 5% | 22; 692, 886, 886 | 625; 836, 1,313, 1,362 | 5; 613, 764, 764 | 100; 662, 876, 886 | 428; 753, 1,085, 1,153 |
+| under 10% | 2,119; 760, 1,072, 1,660 | 6,085; 800, 1,262, 1,412 | 3,386; 787, 1,157, 1,584 | 5,665; 745, 1,090, 1,276 | 13,000; 755, 1,102, 1,270 |
+| under 20% | 28,739; 758, 1,101, 1,439 | 63,015; 827, 1,313, 1,524 | 27,728; 773, 1,134, 1,388 | 43,784; 769, 1,091, 1,259 | 68,601; 761, 1,101, 1,271 |
+| under 40% | 128,991; 792, 1,195, 1,499 | 340,286; 866, 2,986, 4,897 | 246,414; 808, 1,310, 1,663 | 181,866; 784, 1,211, 1,558 | 286,152; 783, 1,159, 1,333 |
+| more | 240,576; 825, 1,359, 1,718 | 609,524; 1,028, 5,229, never | 442,589; 848, 1,688, 2,278 | 367,849; 802, 1,220, 1,396 | 492,669; 824, 1,617, 2,015 |
+
+| Seconds until | Half, 90%, the last | The last |
+|---|---|---|
+| hosts started | 12.9, 14.9, 18.1 | node58 |
+| nodes voted again after patching | 1.2, 1.9, 6.7 | small-177.node0 |
+| nodes voted again after lost-host | 3.2, 4.2, 4.8 | hub-10.node0 |
+| ledgers drained | 0.8, 1.2, 1.7 | member-32 |
+
+## Why the last were last, with buckets apart
+
+| The last | Why |
+|---|---|
+| At the cut-off, with 38,062 of the 40,580 late or refused calls | More work, for one hub. All but 420 were `hub-0`'s, which also takes the manifest: about 13 MB/s more for 6 s, on top of the 14 that each hub has then. Its blocks grew to 45 MB and 2 s, and were small again 12 s after the manifest. All 827 refused calls were payments to it, from 58 to 64 s. |
+| Within `hub-0` | Slower machines. Two of its nodes had 41 and 42% stolen, took six times as long to execute, and decided only about half of the blocks themselves. So it waited for all of the other five, one of which had 28% stolen. |
+| From 11 to 17 s, in no window, with about 2,200 | **Not traced.** They waited over a second to be carried out of `hub-1`, whose blocks took at most 158 ms. One of its nodes was slow, with 40% stolen. Relays may have been reading from that one, but the logs do not show it. In calm's 20 s that many would have missed the target. |
+| While patching, with 102, and in the last 5 s, with 151 | `hub-0` again, in 69 and 143 of them. The first all met a fault, and the second a host with a quarter or more stolen. |
+
+The other eleven hubs carried their 13 to 15 MB/s in blocks of 2.3 to 2.9 MB on average, and of 11 MB at most.
+
+## What stands in the way now
+
+**One hub carries about 20 MB/s, and the manifest asks about 27 of it.** From 50 to 62 s `hub-0`'s blocks took 49 ms a MB from cut to attestation, one after another. It would need under 37.
+Over the cut-off its mean block had 5.2 MB and took 353 ms. At its median node, deciding took 76 ms of that and the copy 204.
+
+So the copy is still the largest part, at 28 ms a MB beyond a small one's 60, although that bucket's host was three quarters idle over the window. The trial does not show whether the rest of a copy's time is in the validator, in the tunnels or in the bucket's one process.
+
+1. **Fewer bytes in a hub's copies, or a large copy in several requests at once.** The [options above](#a-shorter-turn-for-a-hub) have the price of the first. The second is untried, and the copy's time should be divided up before it.
+2. **Why calls waited to leave `hub-1`.** `busy-hub` with one starved node may show it on one machine.
+3. **Cheaper blocks,** as before. A bucket on a busy host still misses the target in every window.
