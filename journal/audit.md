@@ -650,3 +650,21 @@ Those were matched to their successors by name, and about a dozen were read. The
 | Two tests of the documents accept a histogram's series, a label that is not the first, and a time after a step of a trace. | Sound. Each still fails on a name that no process gives. |
 | Block time may advance by one interval over a restart while the ledger is ahead. | Follows R24, and it still may not fall. |
 | The Python worker's test of votes on a halted ledger was deleted. | It cannot set up, since a copy now joins its crew in a block. `Vote` no longer waits for its block. It is back, with a finality of 8 s in place of the halt. |
+
+## Under rules 7
+
+These ran two or three at a time on `6156e078` or a commit beside it, while other work kept the 32-core machine at a load of 50 to 150. That is not the idle machine that the audit asks for.
+
+| Schedule | Result |
+|---|---|
+| None, `--liars`, `--bucket`, `--overload`, `--disks`, `--storm` | Passed at their only run. `--overload` left its CometBFT ledgers at 200 ms, since the script still looked for 500. |
+| `--snapshots` | Its first run stopped in the script, whose restore lacked `--old-validators-gone`. With that it passed. |
+| `--upgrade` | Its first run never began, since the script named no absent member to the last release's nodes. With that it passed. |
+| `--bad-disks` | **Failed.** A ledger whose four disks were full for 8 s was silent for 15.3 s, against a limit of 15. The load was 148. |
+| `--uneven` | **Failed** on one refusal with no late call, and never came to a join. Idle time had counted as a queue's age, the check knew no late callee, and the script had left the pace at 200 ms. With [all three changed](sound-calls.md) it passed. |
+| `--aimed` | **Failed.** Both CometBFT ledgers were silent for over 100 s, and one call held its pair for 10.7 s. |
+
+The silence of `--aimed` is traced. A replaced validator needed 25 s to copy 160 MB of state, and the schedule cuts its power every 12 s, so it began again each time. A second was then replaced, which left two of four.
+The other ledgers have no fence, so their cold starts waited for that one. All went on once the copy was whole. **A copy of the state does not resume after a restart.** The held pair is not traced, and its data was not kept.
+
+No run showed a lost, repeated or split call.
