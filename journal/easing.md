@@ -46,7 +46,7 @@ The three parts were not timed apart.
 ## The result
 
 These are whole trials of `instant-small` on 32 cores, in turns, after a short one to warm the machine. `e230aef6` also has the other changes since `9000d3d1`, to blocks, workers and grants, so the gain is not easing's alone.
-Each build ran under its own bench. None broke a promise, and no call expired or stalled.
+Each build ran under its own bench. None broke a promise.
 
 | Build | Seed | Calm median | p99.9 in calm | Cut-off | Patching | Hung | Refused | Stolen, s |
 |---|---|---|---|---|---|---|---|---|
@@ -54,8 +54,13 @@ Each build ran under its own bench. None broke a promise, and no call expired or
 | `e230aef6` | 7121 | 660 | 1,094 | 2,044 | 1,693 | 2,010 | None | 42 |
 | `9000d3d1` | 7122 | 639 | 1,097 | 2,202 | 1,925 | 2,144 | None | 14 |
 | `e230aef6` | 7122 | 647 | 1,095 | 1,959 | 1,492 | 1,638 | None | 25 |
+| `e230aef6`, first on a fresh machine | 7123 | 825 | 1,588 | Never | 2,139 | 1,929 | 312, and 15 expired or stalled | 153 |
+| `9000d3d1` | 7123 | 640 | 1,035 | 2,209 | 1,888 | 1,979 | None | 20 |
 
-With seed 7122 a fault drew both gateways of one small member, whose calls the bench then leaves out, in both builds.
+The later build won two pairs and lost the third, in which the host disturbed it alone. There `hub-0`'s blocks grew to 2.8 s under the manifest, as they do when the machine is full.
+The former rule carried a cut-off with more stolen, in one short trial above, and failed others with 28 to 234 s. **So these trials do not show which rule holds a disturbed cut-off better.**
+
+With seeds 7122 and 7123 a fault drew both gateways of one small member, whose calls the bench then leaves out, in both builds.
 
 | Miss | Roofline | What is between them |
 |---|---|---|
