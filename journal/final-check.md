@@ -62,7 +62,7 @@ Reading the last merges found nothing more: kept pairs, summonses after a lost g
 
 ## Runs
 
-Each ran once. All storms of the checker had MinIO and off-site blocks.
+Each ran once. All storms of the checker had MinIO and off-site blocks. The commit is the one that was built, or for the first storms of databases the one that was checked out when their build began.
 
 | Seed | Commit | What | Result |
 |---|---|---|---|
@@ -84,3 +84,15 @@ Each ran once. All storms of the checker had MinIO and off-site blocks.
 | 7244 | `e230aef6` | An old peer, every process killed at once, a vouch, a site that returns | Passed, 6,181 |
 | 7245 | `e230aef6` | Small windows and short deadlines | Passed, 16,595 |
 | 7246 | `e230aef6` | Bursts and faults, each followed by silence | Passed, 275 |
+| 7251 | `7b8f748c` | An old peer, three reseats, a restore and a site that returns | Passed, 6,470 |
+| 7252 | `7b8f748c` | Three faults at once, with large blocks and a module | Passed, 21,407 |
+| 7253 | `1dcd4067` | Faults of stores, gateways, relays and links, after documents' buffers began to be reused | Passed, 3,466 |
+
+After the last fixes, on `83198633`:
+
+| Seed | What | Result |
+|---|---|---|
+| 7261 | An old peer, a liar, a site that is lost and returns, a reseat and a new module | Passed: 4,559 outcomes, 807 of them deals, with 191 uploads and 54 erasures |
+| 7262 | Large blocks, a module, and faults drawn among nodes, gateways, workers and the store | Passed: 10,973 outcomes, 2,462 of them deals, with 325 uploads and 32 erasures |
+| 7263 | `databases/storm-with-withdrawals` | Passed, with 28 faults and 9,359 rows |
+| 7264 | `databases/live-upgrade` | Passed, with 7,169 rows and 260 calls of the chain |
