@@ -32,7 +32,7 @@ A review of 0.6.0 found that an operator in trouble could not find the way: reco
 | 0.6.0, `56d5d291` | 132,361 | 459 | 143 | 67 | 78,569 | 0 |
 | Before this rewrite, `9000d3d1` | 151,504 | 527 | 150 | 54 | 91,264 | 0 |
 | After it, `ebf1e765` | 153,793 | 536 | 79 | 53 | 76,080 | 10,641 |
-| With logins, the HSM and the last figures | @@ |
+| With logins, the HSM and the last figures | 157,100 | 545 | 80 | 51 | 79,062 | 10,676 |
 
 The rewrite left the manual smaller than 0.6.0's, and the pages that followed made it a little larger. **Most of that cut is a move.** The manual and the notes together are still larger than 0.6.0's manual,
 and about 3,000 more words went to the journal, the changelog and `CONTRIBUTING.md`. The product grew with its features, and so did its durations, which were meant to fall. The glossary's rows fell partly because one row may now define two words.
