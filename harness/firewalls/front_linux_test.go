@@ -175,6 +175,7 @@ func TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront(t *testing.T)
 	stopped.Store(true)
 	running.Wait()
 
+	healthy() // A restore asks the other members, whose nodes may have yet to attach to the front.
 	t.Log("the smallest member loses its machine, and comes back from its kit and its bucket")
 	kit := filepath.Join(w.TempDir(), "port.tar")
 	port.OK("kit", kit)
