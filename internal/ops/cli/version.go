@@ -13,7 +13,7 @@ import (
 )
 
 // release heads the changelog. deploy/package reads this line.
-const release = "0.7.0"
+const release = "0.8.0"
 
 func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
