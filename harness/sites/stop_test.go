@@ -87,6 +87,55 @@ func TestARestoreThatFindsNoGateNeedsTheOperatorsWord(t *testing.T) {
 	w.wantStops(archive, 1)
 }
 
+// The store acknowledges each write to a gate, and keeps none.
+func TestAStopThatIsNotReadBackIsNoStop(t *testing.T) {
+	t.Parallel()
+	bucket, s3 := startMinIO(t)
+	var forgets atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(s3.EndpointURL())
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Killed nodes leave requests behind.
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if forgets.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, ".0/v") {
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.Header().Set("ETag", "forgotten")
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	bucket = strings.Replace(bucket, s3.EndpointURL().String(), front.URL, 1)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.destroy(false)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	forgets.Store(true)
+	w.Expect("restore port", 1, "show the stop")
+	w.Expect("admin settlement sign port "+file, 1, "show the stop")
+	forgets.Store(false)
+	w.OK("admin", "settlement", "sign", "port", file)
+}
+
+func TestOneGateOfARestoredLedgerIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	w, archive := lostWithGates(t)
+	var first process.Restored
+	w.Decode(w.OK("restore", "port", "--json"), &first)
+	base := filepath.Join(t.TempDir(), "base")
+	w.copy(w.Layout.NodeData("port.node0"), base)
+	w.Stop("bank.node0")
+	w.Start("port.node0")
+	w.Until("its gate is open", func() bool {
+		return len(objects(archive, "port.recovery/f*."+first.Generation.String()+"/v"+strings.Repeat("?", 16))) > 0
+	})
+	w.destroy(false)
+	w.Start("bank.node0")
+	w.Expect("restore port "+base, 1, "too few of their gates")
+	w.Expect("restore port", 1, "too few of their gates")
+	w.OK("restore", "port", base, "--generation", first.Generation.String())
+}
+
 func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
 	t.Parallel()
 	w, archive := lostWithGates(t)

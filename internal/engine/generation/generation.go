@@ -27,7 +27,7 @@ import (
 // Topic is that of the statement in a generation's first block, whose value is the generation's name.
 const Topic route.Topic = "ferry/generation/v1"
 
-const nameFormat, lostFormat, lossySuffix = "%d-%d-%x-%d", "-%d", "-lossy"
+const nameFormat, lostFormat, lossySuffix, rehearsalSuffix = "%d-%d-%x-%d", "-%d", "-lossy", "-rehearsal"
 
 // Generation is comparable. The zero value is that of a ledger which was never recovered.
 type Generation struct {
@@ -43,6 +43,8 @@ type Generation struct {
 	// LostBeforeMs is later than every block that an earlier generation has given up, or is zero. It is the time of
 	// the next one's base, which is the same on every machine.
 	LostBeforeMs int64
+	// Rehearsal says that the real ledger runs on elsewhere. Only another rehearsal follows it.
+	Rehearsal bool
 }
 
 // String is the name that operators pass from machine to machine.
@@ -57,6 +59,9 @@ func (g Generation) String() string {
 	if g.Lossy {
 		name += lossySuffix
 	}
+	if g.Rehearsal {
+		name += rehearsalSuffix
+	}
 	return name
 }
 
@@ -66,7 +71,8 @@ func Parse(name string) (g Generation, _ error) {
 	// The result is checked below.
 	_, _ = fmt.Sscanf(name, nameFormat+lostFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs, &g.LostBeforeMs)
 	copy(g.Commitment[:], commitment)
-	if g.Lossy = strings.HasSuffix(name, lossySuffix); g.String() != name || min(g.VouchedMs, g.LostBeforeMs) < 0 {
+	g.Lossy, g.Rehearsal = strings.Contains(name, lossySuffix), strings.HasSuffix(name, rehearsalSuffix)
+	if g.String() != name || min(g.VouchedMs, g.LostBeforeMs) < 0 {
 		return Generation{}, fmt.Errorf("%.120q is not the name of a generation", name)
 	}
 	return g, nil
@@ -87,14 +93,15 @@ func (g Generation) IsZero() bool { return g.Number == 0 }
 // Compare puts generations in the order of their beginning. After one vouch, no restore goes back to a lower block.
 func Compare(a, b Generation) int {
 	return cmp.Or(cmp.Compare(a.VouchedMs, b.VouchedMs), cmp.Compare(a.Height, b.Height),
-		cmp.Compare(a.Number, b.Number), compareLosses(a, b), cmp.Compare(a.LostBeforeMs, b.LostBeforeMs))
+		cmp.Compare(a.Number, b.Number), compareFlags(a.Lossy, b.Lossy), cmp.Compare(a.LostBeforeMs, b.LostBeforeMs),
+		compareFlags(a.Rehearsal, b.Rehearsal))
 }
 
-func compareLosses(a, b Generation) int {
+func compareFlags(a, b bool) int {
 	switch {
-	case a.Lossy == b.Lossy:
+	case a == b:
 		return 0
-	case a.Lossy:
+	case a:
 		return 1
 	}
 	return -1

@@ -57,8 +57,8 @@ type Stopped struct {
 	// Elsewhere has the other Locations at which validators opened them, or to which they have moved. This archive may
 	// then be a replica, or a former one.
 	Elsewhere []string
-	// here has the tags of the other gates, and started those of them that show a finished start.
-	here, started []string
+	// here has the tags of the other gates. Of those, started show a finished start, and shut have a stop.
+	here, started, shut []string
 }
 
 func (s *Stopped) count(tag string, g gate, here string) {
@@ -66,6 +66,9 @@ func (s *Stopped) count(tag string, g gate, here string) {
 	if at := cmp.Or(g.MovedTo, g.Location); at == here {
 		if s.here = append(s.here, tag); g.hasStarted(here) {
 			s.started = append(s.started, tag)
+		}
+		if g.Stop != nil {
+			s.shut = append(s.shut, tag)
 		}
 	} else if !slices.Contains(s.Elsewhere, at) {
 		s.Elsewhere = append(s.Elsewhere, at)
@@ -75,6 +78,9 @@ func (s *Stopped) count(tag string, g gate, here string) {
 // Covers reports whether so many of a set's validators sign through this archive that no quorum is left without it,
 // even if some of those are faulty.
 func (s Stopped) Covers(root route.TrustRoot) bool { return areQuorum(s.here, root) }
+
+// Holds is Covers for the gates that were read with a stop in them.
+func (s Stopped) Holds(root route.TrustRoot) bool { return areQuorum(s.shut, root) }
 
 func areQuorum(tags []string, root route.TrustRoot) bool {
 	validators, count := quorum.Validators(root.Data), 0
@@ -91,6 +97,7 @@ func (s *Site) location() string { return strings.ToValidUTF8(s.Archive().Locati
 
 // Stop returns nil once a Reader that is made afterwards sees every block that a generation's fenced validators ever
 // attest through this archive. That includes validators who are yet to be seated. It may be repeated, and never undone.
+// Its result is read back from the gates, and the caller must see that it Holds.
 func (s Site) Stop(
 	ctx context.Context, g generation.Generation, key ed25519.PrivateKey, reason string,
 ) (Stopped, error) {

@@ -36,6 +36,12 @@ func (s Site) Announce(ctx context.Context, g generation.Generation) error {
 	return f.changeEverywhere(ctx, f.stopName(), func(folder, *gate) {})
 }
 
+// IsAnnounced reports whether more of the site's stores have word of a generation than may be faulty nodes'.
+func (s Site) IsAnnounced(ctx context.Context, g generation.Generation) (bool, error) {
+	listed, err := s.List(ctx, folder{&s, g}.stopName(), false)
+	return s.IsCorroborated(listed), err
+}
+
 // DeclareWhole says that a generation has every block that earlier ones attested, since its restore read the archive
 // after their stops. A stopped validator copies one more block before it finds its stop, and that copy shows no loss.
 func (s Site) DeclareWhole(ctx context.Context, g generation.Generation) error {

@@ -118,7 +118,7 @@ type restoring struct {
 // stopOthers follows the last check of a try, and comes before its first change to a node.
 func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, done *Restored) (err error) {
 	if r.stopper == nil {
-		r.stopper = newStopper(ctx, r.local[0], "restore", q.data)
+		r.stopper = newStopper(ctx, r.local[0], "restore", q.data, r.named)
 	}
 	if done.Generation, err = r.stopper.toEnter(ctx, done.Generation, r.named); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const allowWrites = "let this machine write to the archive, and run this again"
@@ -29,41 +30,39 @@ type Stopper struct {
 	site *offsite.Site
 	// doubt says why the stops may not reach the old validators.
 	doubt error
+	// quorum is where the survey has found the gates of a quorum, unless there is a doubt.
+	quorum gatesOf
 	// done has the generations that were wholly stopped before the next reading.
 	done []Generation
 }
 
-// newStopper writes nothing.
-func newStopper(ctx context.Context, p *process, command string, data comet.End) *Stopper {
+// gatesOf names those of some validators in one generation.
+type gatesOf struct {
+	in    Generation
+	seats route.TrustRoot
+}
+
+// newStopper writes nothing. joined is a generation that is to be left running, or zero.
+func newStopper(ctx context.Context, p *process, command string, data comet.End, joined Generation) *Stopper {
 	s, cfg := &Stopper{node: p, command: command, left: data.Generation}, storedConfig(p)
 	if p.Ledger.Archive == "" {
 		s.doubt = errNoFence
 	} else if p.isAbsent(archiveName(p.Ledger)) {
 		s.doubt = errors.New("the archive was named as absent")
 	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
-		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite)
+		s.survey(ctx, cfg.Site(), data, joined, cfg.History.OffSite)
 	}
 	return s
 }
 
 // survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
 // the same, since some of its validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isOffSite bool) {
+func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, joined Generation, isOffSite bool) {
 	gated, errGated := site.Gated(ctx)
 	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
 	// An empty node knows no rules, but only those that have a fence make gates.
 	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
-	gates, err := site.Gates(ctx, data.Generation)
-	isCovered := gates.Covers(data.Tip.Root)
-	// A generation that has made no block may have no gates yet. Those of the one before then stand for them.
-	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
-	if (data.Height <= data.Generation.Height || data.Reseated) && !isCovered {
-		gates = offsite.Stopped{}
-		for i := len(gated) - 1; i >= 0 && err == nil && gates.Seats == 0; i-- {
-			gates, err = site.Gates(ctx, gated[i])
-		}
-		isCovered = gates.Seats > 0 && len(gates.Elsewhere) == 0
-	}
+	gates, isCovered, err := s.findQuorum(ctx, site, data, joined, gated)
 	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
 		s.doubt = errNoFence
@@ -78,6 +77,60 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 	if err == nil && (isFenced || len(gated) > 0) {
 		s.site = &site
 	}
+}
+
+// findQuorum reads the gates through which the ledger's validators last signed. Those are the data's own generation's,
+// if that has made a block, and those of the last generation that has any.
+func (s *Stopper) findQuorum(
+	ctx context.Context, site offsite.Site, data comet.End, joined Generation, gated []Generation,
+) (gates offsite.Stopped, isCovered bool, err error) {
+	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
+	if data.Height > data.Generation.Height && !data.Reseated {
+		s.quorum = gatesOf{data.Generation, data.Tip.Root}
+		if gates, err = site.Gates(ctx, data.Generation); err != nil || !gates.Covers(data.Tip.Root) {
+			return gates, false, err
+		}
+		isCovered = true
+	}
+	for _, g := range slices.Backward(gated) {
+		if isCovered && generation.Compare(g, data.Generation) <= 0 {
+			break
+		} else if !joined.IsZero() && generation.Compare(g, joined) >= 0 {
+			continue
+		}
+		sets, err := s.seatsIn(ctx, site, g, data)
+		if err != nil {
+			return gates, false, err
+		} else if sets == nil {
+			continue
+		}
+		found, err := site.Gates(ctx, g)
+		if at := slices.IndexFunc(sets, found.Covers); at >= 0 {
+			s.quorum = gatesOf{g, sets[at]}
+			return found, true, err
+		} else if found.Seats > 0 || err != nil {
+			return found, false, err
+		}
+	}
+	return gates, isCovered, nil
+}
+
+// seatsIn returns the sets that may hold office in a generation. It returns none for one after the data's that is over,
+// or that a faulty node may have made up.
+func (s *Stopper) seatsIn(
+	ctx context.Context, site offsite.Site, g Generation, data comet.End,
+) ([]route.TrustRoot, error) {
+	if generation.Compare(g, data.Generation) > 0 && data.Height > 0 {
+		stop, errStop := site.StopOf(ctx, g)
+		isAnnounced, err := site.IsAnnounced(ctx, g)
+		if err := cmp.Or(errStop, err); err != nil || stop != nil || !isAnnounced {
+			return nil, err
+		}
+	} else if data.Height > 0 && !data.Reseated {
+		return []route.TrustRoot{data.Tip.Root}, nil
+	}
+	known, err := knownRoots(s.node)
+	return append(known, data.Tip.Root), err
 }
 
 func (s *Stopper) reason() string { return fmt.Sprintf("ferry %s, as %s", s.command, s.node.Name) }
@@ -189,10 +242,11 @@ func (s *Stopper) stop(ctx context.Context, isSpared func(Generation) bool) (boo
 	}
 	before := len(s.done)
 	gated, err := s.site.Gated(ctx)
-	for _, g := range append(gated, s.left) {
+	for _, g := range append(gated, s.left, cmp.Or(s.quorum.in, s.left)) {
 		if err == nil && !isSpared(g) && !slices.Contains(s.done, g) {
-			_, err = s.site.Stop(ctx, g, s.node.PrivateKey, s.reason())
-			s.done = append(s.done, g)
+			if err = s.stopOne(ctx, g); err == nil {
+				s.done = append(s.done, g)
+			}
 		}
 	}
 	if err != nil {
@@ -202,10 +256,23 @@ func (s *Stopper) stop(ctx context.Context, isSpared func(Generation) bool) (boo
 	return len(s.done) > before, nil
 }
 
+// stopOne believes only what it reads back. It tries again, since validators may have opened their gates meanwhile.
+func (s *Stopper) stopOne(ctx context.Context, g Generation) error {
+	const tries = 3
+	for range tries {
+		gates, err := s.site.Stop(ctx, g, s.node.PrivateKey, s.reason())
+		hasQuorum := s.doubt == nil && g == s.quorum.in || gates.Covers(s.quorum.seats)
+		if err != nil || !hasQuorum || gates.Holds(s.quorum.seats) {
+			return err
+		}
+	}
+	return fmt.Errorf("too few gates of generation %s show the stop that was written to them", g)
+}
+
 // Stopper writes nothing. Its result outlasts the copy, and is nil unless that is the archive.
 func (s *Stored) Stopper(ctx context.Context) *Stopper {
 	if q := s.question; q.archiveRead {
-		return newStopper(ctx, q.asker, "admin settlement sign", q.data)
+		return newStopper(ctx, q.asker, "admin settlement sign", q.data, Generation{})
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"strings"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // mostUploadBytes is the most that a bucket takes as one object. Nothing else bounds a block's writes.
@@ -32,6 +34,15 @@ func (r Recovery) Archive() *Archive { return r.archive }
 
 // StoreOf returns the one in which a listing has found an object.
 func (r Recovery) StoreOf(o Object) *Archive { return r.archive.Stores()[max(o.store, 1)-1] }
+
+// IsCorroborated reports whether a listing has found some objects in more stores than may be faulty nodes'.
+func (r Recovery) IsCorroborated(listed []Object) bool {
+	stores := map[int]bool{}
+	for _, o := range listed {
+		stores[o.store] = true
+	}
+	return len(stores) > quorum.Faulty(len(r.archive.Stores()))
+}
 
 // Readers stands for the nodes that can open what Put writes.
 func (r Recovery) Readers() string { return r.archive.Readers() }

@@ -92,6 +92,29 @@ func TestAProxysPageIsNoUploadNoListingAndNoDamage(t *testing.T) {
 	requests.Wait()
 }
 
+func TestOnlyAWholePageCountsAsAListing(t *testing.T) {
+	const whole = `<?xml version="1.0"?> <List%[1]sResult><%[2]s><Key>object</Key></%[2]s></List%[1]sResult>`
+	for name, page := range map[string]string{
+		"an error inside a 200": "<?xml version=\"1.0\"?>\n  <Error><Code>InternalError</Code></Error>",
+		"another document":      "<LocationConstraint/>",
+		"nothing":               "",
+		"half a page":           "<ListBucketResult><IsTruncated>false</IsTruncated>",
+	} {
+		for versions, then := range map[bool]string{
+			false: fmt.Sprintf(whole, "Bucket", "Contents"), true: fmt.Sprintf(whole, "Versions", "Version"),
+		} {
+			var asked atomic.Bool
+			a := behind(t, func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = io.WriteString(w, map[bool]string{false: page, true: then}[asked.Swap(true)])
+			})
+			found, err := a.list(t.Context(), "object", versions)
+			if err == nil && len(found) != 1 || err != nil && (IsLoss(err) || name != "half a page") {
+				t.Errorf("after %s, a listing (of versions: %v) gave %v, %v", name, versions, found, err)
+			}
+		}
+	}
+}
+
 func TestAnUploadHasAChecksumAndOutlastsASlowDown(t *testing.T) {
 	content, attempts := []byte("blocks"), new(atomic.Int32)
 	sum := md5.Sum(content)

@@ -3,7 +3,9 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -70,6 +72,8 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices && !isStores(request, response) {
 		return nil, errors.Join(errNotTheStore, response.Body.Close())
+	} else if err == nil && response.StatusCode < http.StatusMultipleChoices && isListing(request) {
+		return checkListing(response)
 	} else if err != nil || response.StatusCode != http.StatusNotFound {
 		return response, err
 	}
@@ -95,6 +99,35 @@ func isStores(request *http.Request, response *http.Response) bool {
 	}
 	// Any node can store a page, and the store then gives it with the ID of the request.
 	return !strings.HasPrefix(header.Get("Content-Type"), "text/html") || header.Get("X-Amz-Request-Id") != ""
+}
+
+func isListing(request *http.Request) bool {
+	query := request.URL.Query()
+	return request.Method == http.MethodGet && (query.Has("list-type") || query.Has("versions"))
+}
+
+// checkListing makes a failure of any page that is not a listing's, so that the library asks again. A store that fails
+// once it has sent the status 200 puts its error in the body, and the library would read any XML as a last page with no
+// objects. It does refuse a page that breaks off.
+func checkListing(response *http.Response) (*http.Response, error) {
+	var seen bytes.Buffer
+	body := response.Body
+	var root xml.StartElement
+	for page := xml.NewDecoder(io.TeeReader(io.LimitReader(body, mostErrorBytes), &seen)); root.Name.Local == ""; {
+		token, err := page.RawToken()
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("the answer is no listing: %w", err), body.Close())
+		}
+		root, _ = token.(xml.StartElement)
+	}
+	if name := root.Name.Local; !strings.HasPrefix(name, "List") || !strings.HasSuffix(name, "Result") {
+		response.StatusCode = http.StatusInternalServerError
+	}
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(&seen, body), body}
+	return response, nil
 }
 
 // watchedConn fails once nothing has moved either way for a time.
