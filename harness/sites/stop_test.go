@@ -124,16 +124,19 @@ func TestOneGateOfARestoredLedgerIsNoQuorum(t *testing.T) {
 	w.Decode(w.OK("restore", "port", "--json"), &first)
 	base := filepath.Join(t.TempDir(), "base")
 	w.copy(w.Layout.NodeData("port.node0"), base)
-	w.Stop("bank.node0")
 	w.Start("port.node0")
 	w.Until("its gate is open", func() bool {
 		return len(objects(archive, "port.recovery/f*."+first.Generation.String()+"/v"+strings.Repeat("?", 16))) > 0
 	})
 	w.destroy(false)
-	w.Start("bank.node0")
 	w.Expect("restore port "+base, 1, "too few of their gates")
-	w.Expect("restore port", 1, "too few of their gates")
 	w.OK("restore", "port", base, "--generation", first.Generation.String())
+
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "open", "--timeout", "1h")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.Expect("admin settlement sign port "+file+" --roll-back-rest", 1, "too few of their gates")
 }
 
 func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
@@ -148,7 +151,7 @@ func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
 	w.wantStops(archive, 1)
 
 	// No survivor has applied it, so none can show it.
-	w.Expect("restore port --old-validators-gone", 1, "signed a settlement", "--despite-settlement")
+	w.Expect("restore port --old-validators-gone", 1, "began a settlement", "--despite-settlement")
 	w.OK("restore", "port", "--despite-settlement")
 	w.OK("restore", "port")
 	w.Start()

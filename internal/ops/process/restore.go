@@ -118,7 +118,7 @@ type restoring struct {
 // stopOthers follows the last check of a try, and comes before its first change to a node.
 func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, done *Restored) (err error) {
 	if r.stopper == nil {
-		r.stopper = newStopper(ctx, r.local[0], "restore", q.data, r.named)
+		r.stopper = newStopper(ctx, r.local[0], purpose{"restore", r.named, q.order != nil}, q.data)
 	}
 	if done.Generation, err = r.stopper.toEnter(ctx, done.Generation, r.named); err != nil {
 		return err
@@ -126,7 +126,7 @@ func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, do
 	if err := q.checkUnusedOrder(found, done.Generation); err != nil {
 		return err
 	}
-	known := takeover{word: r.source.OldValidators, reseats: q.order != nil, heard: found.hasMember()}
+	known := takeover{word: r.source.OldValidators, heard: found.hasMember()}
 	again, err := r.stopper.takeOver(ctx, r.local, known, &done.Recovered, !r.named.IsZero())
 	if again {
 		return errReadAgain

@@ -23,9 +23,9 @@ var errNoFence = errors.New("the ledger has no fence, which takes off-site block
 // refusal stops nothing. It then stops, and reads again, until a reading leaves nothing more to stop.
 type Stopper struct {
 	node *process
-	// command is named in each stop, and left is the generation of the data that it has read.
-	command string
-	left    Generation
+	purpose
+	// left is the generation of the data that it has read.
+	left Generation
 	// site is nil if no stop is to be written.
 	site *offsite.Site
 	// doubt says why the stops may not reach the old validators.
@@ -42,27 +42,37 @@ type gatesOf struct {
 	seats route.TrustRoot
 }
 
-// newStopper writes nothing. joined is a generation that is to be left running, or zero.
-func newStopper(ctx context.Context, p *process, command string, data comet.End, joined Generation) *Stopper {
-	s, cfg := &Stopper{node: p, command: command, left: data.Generation}, storedConfig(p)
+// A purpose is what a recovery tells its Stopper.
+type purpose struct {
+	// command is named in each stop.
+	command string
+	// joined is a generation that is to be left running, or zero.
+	joined Generation
+	// unseats says that validators lose their seats without their machines' having a say.
+	unseats bool
+}
+
+// newStopper writes nothing.
+func newStopper(ctx context.Context, p *process, why purpose, data comet.End) *Stopper {
+	s, cfg := &Stopper{node: p, purpose: why, left: data.Generation}, storedConfig(p)
 	if p.Ledger.Archive == "" {
 		s.doubt = errNoFence
 	} else if p.isAbsent(archiveName(p.Ledger)) {
 		s.doubt = errors.New("the archive was named as absent")
 	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
-		s.survey(ctx, cfg.Site(), data, joined, cfg.History.OffSite)
+		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite)
 	}
 	return s
 }
 
 // survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
 // the same, since some of its validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, joined Generation, isOffSite bool) {
+func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isOffSite bool) {
 	gated, errGated := site.Gated(ctx)
 	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
 	// An empty node knows no rules, but only those that have a fence make gates.
 	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
-	gates, isCovered, err := s.findQuorum(ctx, site, data, joined, gated)
+	gates, isCovered, err := s.findQuorum(ctx, site, data, gated)
 	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
 		s.doubt = errNoFence
@@ -82,7 +92,7 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 // findQuorum reads the gates through which the ledger's validators last signed. Those are the data's own generation's,
 // if that has made a block, and those of the last generation that has any.
 func (s *Stopper) findQuorum(
-	ctx context.Context, site offsite.Site, data comet.End, joined Generation, gated []Generation,
+	ctx context.Context, site offsite.Site, data comet.End, gated []Generation,
 ) (gates offsite.Stopped, isCovered bool, err error) {
 	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
 	if data.Height > data.Generation.Height && !data.Reseated {
@@ -95,42 +105,46 @@ func (s *Stopper) findQuorum(
 	for _, g := range slices.Backward(gated) {
 		if isCovered && generation.Compare(g, data.Generation) <= 0 {
 			break
-		} else if !joined.IsZero() && generation.Compare(g, joined) >= 0 {
+		} else if !s.joined.IsZero() && generation.Compare(g, s.joined) >= 0 {
 			continue
 		}
-		sets, err := s.seatsIn(ctx, site, g, data)
-		if err != nil {
-			return gates, false, err
-		} else if sets == nil {
-			continue
+		sets := []route.TrustRoot{data.Tip.Root}
+		isLater := data.Height > 0 && generation.Compare(g, data.Generation) > 0
+		if isLater || data.Reseated || data.Height == 0 {
+			known, err := knownRoots(s.node)
+			if sets = append(sets, known...); err != nil {
+				return gates, false, err
+			}
 		}
 		found, err := site.Gates(ctx, g)
 		if at := slices.IndexFunc(sets, found.Covers); at >= 0 {
 			s.quorum = gatesOf{g, sets[at]}
 			return found, true, err
-		} else if found.Seats > 0 || err != nil {
+		} else if err != nil {
+			return found, false, err
+		}
+		if matters, err := s.matters(ctx, site, g, found, isLater); matters || err != nil {
 			return found, false, err
 		}
 	}
 	return gates, isCovered, nil
 }
 
-// seatsIn returns the sets that may hold office in a generation. It returns none for one after the data's that is over,
-// or that a faulty node may have made up.
-func (s *Stopper) seatsIn(
-	ctx context.Context, site offsite.Site, g Generation, data comet.End,
-) ([]route.TrustRoot, error) {
-	if generation.Compare(g, data.Generation) > 0 && data.Height > 0 {
-		stop, errStop := site.StopOf(ctx, g)
-		isAnnounced, err := site.IsAnnounced(ctx, g)
-		if err := cmp.Or(errStop, err); err != nil || stop != nil || !isAnnounced {
-			return nil, err
-		}
-	} else if data.Height > 0 && !data.Reseated {
-		return []route.TrustRoot{data.Tip.Root}, nil
+// matters reports whether a generation that has too few gates casts a doubt. One that has none has yet to start, and
+// one that is stopped is over. A faulty node may have made up a later one, or one machine's mistake have begun it.
+func (s *Stopper) matters(
+	ctx context.Context, site offsite.Site, g Generation, found offsite.Stopped, isLater bool,
+) (bool, error) {
+	isHere := len(found.Elsewhere) == 0
+	if found.Seats == 0 || isLater && isHere && !s.unseats {
+		return false, nil
 	}
-	known, err := knownRoots(s.node)
-	return append(known, data.Tip.Root), err
+	if stop, err := site.StopOf(ctx, g); err != nil || stop != nil && isHere {
+		return false, err
+	} else if isLater {
+		return site.IsAnnounced(ctx, g)
+	}
+	return true, nil
 }
 
 func (s *Stopper) reason() string { return fmt.Sprintf("ferry %s, as %s", s.command, s.node.Name) }
@@ -182,7 +196,7 @@ func (s *Stopper) running(ctx context.Context) ([]Generation, error) {
 	}), err
 }
 
-// checkUnsettled refuses a ledger whose member has signed a settlement, unless the operator takes that back.
+// checkUnsettled refuses a ledger whose member may have signed a settlement, unless the operator takes that back.
 func (s *Stopper) checkUnsettled(ctx context.Context, despite bool) error {
 	if s.site == nil || despite {
 		return nil
@@ -191,9 +205,10 @@ func (s *Stopper) checkUnsettled(ctx context.Context, despite bool) error {
 	if end == nil {
 		return err
 	}
-	return hint.Next(fmt.Errorf("the ledger's member signed a settlement at %s, and the ledger could now execute "+
-		"calls which that has rolled back", time.UnixMilli(end.TimeMs).UTC().Format(time.RFC3339)),
-		"leave it stopped; only if no survivor has applied a settlement, or ever will, add --despite-settlement")
+	return hint.Next(fmt.Errorf("the ledger's member began a settlement at %s; if it was signed, the ledger could "+
+		"now execute calls which that has rolled back", time.UnixMilli(end.TimeMs).UTC().Format(time.RFC3339)),
+		"add --despite-settlement if that `sign` failed, or if no survivor has applied its file or ever will; "+
+			"otherwise leave the ledger stopped")
 }
 
 // announce lets every later recovery stop a generation, and then looks for a settlement that has not.
@@ -272,7 +287,7 @@ func (s *Stopper) stopOne(ctx context.Context, g Generation) error {
 // Stopper writes nothing. Its result outlasts the copy, and is nil unless that is the archive.
 func (s *Stored) Stopper(ctx context.Context) *Stopper {
 	if q := s.question; q.archiveRead {
-		return newStopper(ctx, q.asker, "admin settlement sign", q.data, Generation{})
+		return newStopper(ctx, q.asker, purpose{command: "admin settlement sign", unseats: true}, q.data)
 	}
 	return nil
 }

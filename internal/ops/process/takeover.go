@@ -68,7 +68,7 @@ func (s *Stopper) takeOver(
 		done.Unstopped = "this is a rehearsal"
 		return false, nil
 	}
-	if t.doubt = s.doubt; t.doubt != nil {
+	if t.doubt, t.reseats = s.doubt, s.unseats; t.doubt != nil {
 		done.Unstopped = t.doubt.Error()
 	}
 	if len(s.done) == 0 {

@@ -104,7 +104,7 @@ func stopDisowned(
 			latest = end
 		}
 	}
-	stopper := newStopper(ctx, local[0], "vouch", latest, named)
+	stopper := newStopper(ctx, local[0], purpose{command: "vouch", joined: named}, latest)
 	if done.Generation, err = stopper.toEnter(ctx, done.Generation, named); err != nil {
 		return err
 	}
