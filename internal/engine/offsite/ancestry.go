@@ -93,8 +93,9 @@ func (r *Reader) ancestry(first uint64) (*catchup.Ancestry, error) {
 // learnValidators has the Reader trust those that were in office at a block, if later ones that it knows have built on
 // that block. It reads back to the rotation that seated them.
 func (r *Reader) learnValidators(height uint64) error {
-	last, err := r.lastProved(r.lineage[0])
-	if err != nil || !last.isProof() || last.Height <= height {
+	end, err := r.ownBlocks(r.lineage[0]).end(r.lineage[0].generation.Height)
+	last := end.last
+	if err != nil || last.Height <= height {
 		return err
 	}
 	return r.descend(last.Height, last.Commitment, func(record *ledgerv1.Block) bool {

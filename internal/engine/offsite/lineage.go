@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -36,35 +37,58 @@ func (r *Reader) chooseLineage() error {
 	if err != nil {
 		return err
 	}
-	for _, earlier := range r.lineage[1:] {
-		last, err := r.lastFinding(earlier, earlier.generation.Height)
+	for at, earlier := range r.lineage[1:] {
+		end, err := r.walk(earlier).end(earlier.generation.Height)
 		if err != nil {
 			return err
-		} else if last.TimeMs > beganMs {
+		}
+		// Stopped validators each copy one more block before they find their stop, and never sign it.
+		if end.last.TimeMs > beganMs && r.isStoppedFor(earlier, r.lineage[:at+1]) {
+			end.last = end.attested
+		}
+		if end.last.TimeMs > beganMs {
 			return fmt.Errorf("%w: generation %s made its block %d after generation %s had begun", ErrWhichGeneration,
-				earlier.generation, last.Height, latest)
+				earlier.generation, end.last.Height, latest)
+		} else if end.strangeMs > beganMs {
+			return fmt.Errorf("%w: generation %s may have gone on after generation %s had begun, since %w",
+				ErrWhichGeneration, earlier.generation, latest, end.doubt)
 		}
 	}
 	return nil
 }
 
-// begunAfter returns the latest generation after a known one that an honest validator has been in, with its last proved
-// block. If there is none, it returns the known one.
-func (r *Reader) begunAfter(known generation.Generation) (generation.Generation, finding, error) {
+// isStoppedFor reports whether a generation was stopped by a recovery that then kept or disowned all its blocks.
+func (r *Reader) isStoppedFor(f folder, later []folder) bool {
+	stop, _ := r.site.StopOf(r.ctx, f.generation) // One that cannot be read excuses nothing.
+	return stop != nil && slices.ContainsFunc(later, func(by folder) bool {
+		return by.generation.VouchedMs > f.generation.VouchedMs || r.isWhole(by.generation)
+	})
+}
+
+// begunAfter returns the latest generation after a known one that an honest validator has been in, and where that ends.
+// If there is none, it returns the known one.
+func (r *Reader) begunAfter(known generation.Generation) (generation.Generation, ending, error) {
 	for _, f := range r.folders {
 		if f.generation == known || generation.Compare(f.generation, known) < 0 {
 			continue
 		}
-		last, err := r.lastProved(f)
-		if err == nil && last.unknown != nil {
-			err = fmt.Errorf("%w, of %s: the latest may be %s, but %w", ErrWhichGeneration, r.names(), f.generation,
-				last.unknown)
+		end, err := r.ownBlocks(f).end(f.generation.Height)
+		if err == nil && end.last.Height == 0 && end.doubt != nil {
+			err = fmt.Errorf("%w, of %s: the latest may be %s, since %w", ErrWhichGeneration, r.names(), f.generation,
+				end.doubt)
 		}
-		if err != nil || last.isProof() {
-			return f.generation, last, err
+		if err != nil || end.last.Height > 0 {
+			return f.generation, end, err
 		}
 	}
-	return known, finding{}, nil
+	return known, ending{}, nil
+}
+
+// ownBlocks is a walk that takes no block which another generation may have made.
+func (r *Reader) ownBlocks(f folder) *walk {
+	w := r.walk(f)
+	w.ofFolder = true
+	return w
 }
 
 // names lists the latest few generations.
@@ -77,25 +101,15 @@ func (r *Reader) names() string {
 	return strings.Join(names, " and ")
 }
 
-// lastProved returns the last block that is proved to be a generation's own, or else one that may be.
-func (r *Reader) lastProved(f folder) (last finding, failure error) {
-	for found := range r.findings(f, f.generation.Height, true, &failure) {
-		if found.isProof() {
-			return found, nil
-		} else if last.unknown == nil {
-			last = found
-		}
-	}
-	return last, failure
-}
-
-// beginning returns the time of the first of a generation's own blocks that its folder still shows.
+// beginning returns the time of the first of a generation's own blocks that its folder still shows. That may be by
+// validators who have since left.
 func (r *Reader) beginning(f folder) (timeMs int64, failure error) {
-	heights := slices.Sorted(r.heights(f, f.generation.Height, &failure))
-	for i := 0; i < len(heights) && timeMs == 0 && failure == nil; i++ {
-		var first finding
-		first, failure = r.judge(f, heights[i], true)
-		timeMs = first.TimeMs
+	w := r.ownBlocks(f)
+	for _, height := range slices.Sorted(maps.Keys(maps.Collect(w.heights(f.generation.Height, &failure)))) {
+		found, err := w.glance(height, true, false)
+		if timeMs = cmp.Or(found.proved.TimeMs, found.strangeMs); timeMs != 0 || err != nil {
+			return timeMs, err
+		}
 	}
 	return timeMs, failure
 }

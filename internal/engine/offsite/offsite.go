@@ -29,8 +29,9 @@
 //   - The machine's sets of validators are only where trust starts. Later ones follow from attested rotations, and
 //     earlier ones from the blocks that hashes prove.
 //   - An object that may show a later block or generation, and that the machine cannot judge, is a doubt or a refusal.
+//     One that the proved blocks show to be by no seat is neither.
 //
-// Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md and journal/gates.md.
+// Start with keeper.go, which writes, and ending.go, which reads. See journal/off-site.md and journal/gates.md.
 package offsite
 
 import (

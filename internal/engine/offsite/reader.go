@@ -55,12 +55,22 @@ func Read(ctx context.Context, site Site, verifiers *route.Verifiers, roots []ro
 	} else if len(listed) == 0 {
 		return nil, fmt.Errorf("%w of ledger %s", ErrEmpty, site.Ledger)
 	}
-	named := map[generation.Generation]bool{{}: true}
-	for _, o := range listed {
-		if g, err := generation.Parse(strings.TrimPrefix(o.Name, "g")); err == nil {
-			named[g] = true
+	if site.Gapless && !site.Archive().IsWhole() {
+		// A recovery announces its generation in every store, however few validators it seats.
+		announced, err := site.List(ctx, site.fencesPrefix(), false)
+		if listed = append(listed, announced...); err != nil {
+			return nil, err
 		}
 	}
+	named := map[generation.Generation][]archive.Object{}
+	for _, o := range listed {
+		name := strings.TrimPrefix(strings.TrimPrefix(o.Name, site.fencesPrefix()), "g")
+		if g, err := generation.Parse(name); err == nil {
+			named[g] = append(named[g], o)
+		}
+	}
+	maps.DeleteFunc(named, func(_ generation.Generation, listed []archive.Object) bool { return !r.heeds(listed) })
+	named[generation.Generation{}] = nil
 	for _, g := range slices.Backward(slices.SortedFunc(maps.Keys(named), generation.Compare)) {
 		r.folders = append(r.folders, folder{r.site, g})
 	}

@@ -102,20 +102,17 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 }
 
 // Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt,
-// and has no object of a later one. Rebuild would then give the same store. It reads only the last block's copies.
+// and no seat has begun a later one. Rebuild would then give the same store. It reads only the last block's copies.
 func (r *Reader) Confirms(earlier Rebuilt) bool {
 	if earlier.Height == 0 || earlier.Doubt != nil || !r.joined.IsZero() || r.chooseLineage() != nil ||
 		r.lineage[0].generation != earlier.Generation {
 		return false
 	}
-	var unlisted error
-	for range r.heights(r.lineage[0], earlier.Height, &unlisted) {
-		return false
-	}
 	r.learn(earlier.root)
-	last, unjudged := r.judge(r.lineage[0], earlier.Height, false)
+	end, unjudged := r.walk(r.lineage[0]).end(earlier.Height - 1)
 	moved, unread := r.moved(earlier.root)
-	return cmp.Or(unlisted, unjudged, moved, unread) == nil && last.isProof() && last.Commitment == earlier.commitment
+	return cmp.Or(unjudged, end.doubt, moved, unread) == nil && !end.isClaimed &&
+		end.last.Commitment == earlier.commitment
 }
 
 // provedCheckpoint is vouchedCheckpoint, but also takes validators that the machine knows only by their successors.
@@ -296,27 +293,45 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	if moved, err := b.moved(b.root); moved != nil || err != nil {
 		return moved, err
 	}
-	later, err := b.lastFinding(b.lineage[0], height)
+	end, err := b.walk(b.lineage[0]).end(height)
 	if err != nil {
 		return nil, err
 	}
-	if damage == nil && later.Height > 0 {
-		damage = errors.Join(
-			fmt.Errorf("it has objects of block %d, and too few copies of block %d", later.Height, height+1),
-			later.unknown)
+	if damage == nil && end.last.Height > height {
+		damage = fmt.Errorf("it has objects of block %d, and too few copies of block %d", end.last.Height, height+1)
+	} else if damage == nil && end.doubt != nil {
+		damage = fmt.Errorf("it has too few copies of block %d, and %w", height+1, end.doubt)
 	}
 	if damage != nil {
 		return fmt.Errorf("it is damaged after block %d: %w", height, damage), nil
 	} else if b.unproved != nil {
 		return b.unproved, nil
 	}
-	for c := range b.copies(height, &failure) {
-		if catchup.IsNote(c.record.GetAttestation()) {
-			return nil, nil
+	if isOffSite, err := b.wasCopiedFirst(); isOffSite || err != nil {
+		return nil, err
+	}
+	return ErrNotOffSite, nil
+}
+
+// wasCopiedFirst reports whether the validators copied the last block before they signed it. That takes the word of more
+// seats than may lie, or of all that have left its writes.
+func (b *rebuilding) wasCopiedFirst() (_ bool, failure error) {
+	w, commitment := b.walk(b.lineage[0]), event.CommitmentOf(b.last)
+	var before []identity.PublicKey
+	var after bool
+	for c := range b.copies(b.last.GetHeight(), &failure) {
+		o := archive.Object{Name: c.name}
+		if c.commitment != commitment || tagIn(o) != publicTag(c.validator[:]) || !isNamedFor(o, w.sets...) {
+			continue
+		}
+		if !catchup.IsNote(c.record.GetAttestation()) {
+			after = after || hasWrites(o)
+		} else if before = append(before, c.validator); w.vouches(before) {
+			return true, nil
 		}
 	}
-	if archive.IsLoss(failure) {
-		failure = nil
+	if isSilence(failure) {
+		return false, failure
 	}
-	return ErrNotOffSite, failure
+	return len(before) > 0 && !after, nil
 }

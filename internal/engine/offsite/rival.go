@@ -19,29 +19,26 @@ func (k *Keeper) checkUnrivalled(ctx context.Context, seat Seat, record *ledgerv
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r, err := Read(ctx, *k.Site, k.config.Verifiers, []route.TrustRoot{seat.Root})
+	site := *k.Site
+	site.Gapless = k.config.OffSite
+	r, err := Read(ctx, site, k.config.Verifiers, []route.TrustRoot{seat.Root})
 	if errors.Is(err, ErrEmpty) {
 		k.lastAtStart.Store(new(uint64))
 		return nil
 	} else if err != nil {
 		return err
 	}
+	w := r.walk(k.folder)
 	if last == nil {
-		last = new(uint64)
-		for found := range r.findings(k.folder, height-1, false, &err) {
-			if found.isProof() {
-				*last = found.Height
-				break
-			}
-		}
+		end, err := w.end(height - 1)
 		if err != nil {
 			return err
 		}
-		k.lastAtStart.Store(last)
+		k.lastAtStart.Store(&end.last.Height)
 	}
 	// A block of the same time is the same decision, of which validators with other contracts have another result.
-	found, err := r.judge(k.folder, height, false)
-	if found.isProof() && found.Height == height && found.TimeMs != record.GetTimeUnixMs() {
+	proved, err := w.proofAt(height)
+	if proved.Height == height && proved.TimeMs != record.GetTimeUnixMs() {
 		k.config.Rival(height)
 		return fmt.Errorf("it has another block %d", height)
 	}

@@ -59,6 +59,8 @@ type Stopped struct {
 	Elsewhere []string
 	// here has the tags of the other gates. Of those, started show a finished start, and shut have a stop.
 	here, started, shut []string
+	// floors has each of those gates' Floor.
+	floors []uint64
 }
 
 func (s *Stopped) count(tag string, g gate, here string) {
@@ -67,7 +69,7 @@ func (s *Stopped) count(tag string, g gate, here string) {
 		if s.here = append(s.here, tag); g.hasStarted(here) {
 			s.started = append(s.started, tag)
 		}
-		if g.Stop != nil {
+		if s.floors = append(s.floors, g.Floor); g.Stop != nil {
 			s.shut = append(s.shut, tag)
 		}
 	} else if !slices.Contains(s.Elsewhere, at) {
@@ -82,14 +84,27 @@ func (s Stopped) Covers(root route.TrustRoot) bool { return areQuorum(s.here, ro
 // Holds is Covers for the gates that were read with a stop in them.
 func (s Stopped) Holds(root route.TrustRoot) bool { return areQuorum(s.shut, root) }
 
+// prunedAt returns the tags of the gates which say that a block's copies may have been deleted.
+func (s Stopped) prunedAt(height uint64) (tags []string) {
+	for i, floor := range s.floors {
+		if floor > height {
+			tags = append(tags, s.here[i])
+		}
+	}
+	return tags
+}
+
 func areQuorum(tags []string, root route.TrustRoot) bool {
-	validators, count := quorum.Validators(root.Data), 0
-	for _, key := range validators {
+	return countSeats(tags, root) >= quorum.Threshold(len(quorum.Validators(root.Data)))
+}
+
+func countSeats(tags []string, root route.TrustRoot) (count int) {
+	for _, key := range quorum.Validators(root.Data) {
 		if slices.Contains(tags, publicTag(key)) {
 			count++
 		}
 	}
-	return count >= quorum.Threshold(len(validators))
+	return count
 }
 
 // location survives JSON unchanged.

@@ -68,6 +68,12 @@ func (a *Archive) Whole() *Archive {
 	return a.over(a.Everywhere().Stores(), 0)
 }
 
+// IsWhole is false of an archive that does without some of its stores if they are silent.
+func (a *Archive) IsWhole() bool {
+	all, is := a.bucket.(*spread)
+	return !is || all.spare == 0
+}
+
 // IsSpread reports whether the ledger has several stores.
 func (a *Archive) IsSpread() bool { return len(a.Everywhere().Stores()) > 1 }
 
