@@ -82,6 +82,17 @@ func contradicts(cfg Config, other Place) (differs bool, err error) {
 	return differs, err
 }
 
+// IsRivalOf reports whether a stopped node has another decision at a block's height. One of the same time is the same
+// decision, of which validators with other contracts have another result.
+func IsRivalOf(cfg Config, block route.Attested) (is bool, err error) {
+	err = withData(&cfg, func(s atRest) error {
+		own, _ := storedBlock(s.blocks, block.Height) // It may be damaged, or in the archive.
+		is = own != nil && event.CommitmentOf(own) != block.Commitment && own.GetTimeUnixMs() != block.TimeMs
+		return nil
+	})
+	return is, err
+}
+
 // ErrNewerRules refuses data whose records may decode, and yet mean what this program does not know.
 var ErrNewerRules = errors.New("which this program lacks: install a build whose `ferry version` lists them")
 

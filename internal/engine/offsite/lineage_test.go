@@ -230,8 +230,22 @@ func TestOneValidatorsFalseCopyOfTheNextBlockCastsNoDoubt(t *testing.T) {
 	h.addMany(3)
 	strangers, _ := newValidators()
 	h.must(h.putBlock(t.Context(), strangers[0], Block{Record: &ledgerv1.Block{Height: 4}}))
+	h.must(h.putBlock(t.Context(), h.keys[0], Block{Record: &ledgerv1.Block{Height: 4}}))
+	for _, h.Gapless = range []bool{true, false} {
+		if later, err := h.read(h.root).Later(3, h.generation); later != 0 || err != nil {
+			t.Errorf("after the last block comes %d: %v", later, err)
+		}
+	}
+}
+
+// The archive is what TestARotationDuringAnOutageHidesNoLaterBlock has, to a machine that knows only the first set.
+func TestOneValidatorsFalseCopyOfAFarBlockCastsNoDoubtWithoutOffSiteBlocks(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(3)
+	strangers, _ := newValidators()
+	h.must(h.putBlock(t.Context(), strangers[0], Block{Record: &ledgerv1.Block{Height: 6}}))
 	_, wrong := h.read(h.root).Later(3, h.generation)
-	openbug.Shows(t, "One faulty validator can hold up a cold start with a false copy in the archive", wrong)
+	openbug.Shows(t, "One faulty validator can hold up the cold start of a ledger with no off-site blocks", wrong)
 }
 
 func TestALoneCopyIsNoProofAndNoDenial(t *testing.T) {

@@ -36,6 +36,8 @@ type history struct {
 	last   *ledgerv1.Block
 	// stating, if set, is a statement for each new block.
 	stating []byte
+	// afterMs is added to each new block's time.
+	afterMs int64
 }
 
 func (h *history) must(err error) {
@@ -82,6 +84,7 @@ func (h *history) add(value string, copies int) {
 	draft := h.blocks.Begin()
 	draft.Set([]byte("key"), []byte(value))
 	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: h.generation.VouchedMs + int64(draft.Height())<<12}
+	record.TimeUnixMs += h.afterMs
 	var previous route.Hash
 	if h.last != nil {
 		previous = event.CommitmentOf(h.last)

@@ -50,6 +50,9 @@ func (r Rebuilt) IsDamaged() bool {
 	return r.Doubt != nil && !errors.Is(r.Doubt, ErrNotOffSite) && !errors.Is(r.Doubt, errUnproved)
 }
 
+// IsNextUnproved reports whether the doubt is of a next block that a validator has begun to copy.
+func (r Rebuilt) IsNextUnproved() bool { return errors.Is(r.Doubt, errUnproved) }
+
 // rebuilding is one try, from one checkpoint.
 type rebuilding struct {
 	*Reader

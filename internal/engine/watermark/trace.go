@@ -143,6 +143,17 @@ func tracesAt(path string) (map[Word]uint64, error) {
 	return heights, err
 }
 
+// Lower has the traces at a path remember no block after a height. No node may be using them.
+func Lower(path string, height uint64) error {
+	heights, err := tracesAt(path)
+	for word, traced := range heights {
+		if traced > height {
+			err = errors.Join(err, os.Truncate(traceName(path, word), int64(height)))
+		}
+	}
+	return err
+}
+
 // BeginTrace starts one, unless there is one. It is for a node that has found out that its data is the latest.
 func (f *File) BeginTrace() (err error) {
 	if f.trace.file != nil || f.trace.path == "" {

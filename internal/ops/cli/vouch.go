@@ -15,6 +15,7 @@ import (
 func (a *app) vouchCommand() *cobra.Command {
 	var named process.Generation
 	var old process.OldValidators
+	var acceptLoss bool
 	cmd := &cobra.Command{
 		Use:   "vouch LEDGER",
 		Short: "Declare that a stopped ledger's data is its latest",
@@ -23,7 +24,7 @@ history has later ones. Stop those nodes first. If the data is not the latest, s
 the ledger.
 
 On CometBFT this begins a generation. Run it first where the latest true data is, and then on the other machines with
-the --generation that it prints.`,
+the --generation that it prints. It refuses data that lacks a block of the archive's, unless you accept that loss.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, 1),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -31,7 +32,7 @@ the --generation that it prints.`,
 			if err != nil {
 				return err
 			}
-			done, err := process.Vouch(cmd.Context(), a.recoveryConfig(), network, ledger, named, old)
+			done, err := process.Vouch(cmd.Context(), a.recoveryConfig(), network, ledger, named, old, acceptLoss)
 			if err != nil {
 				return err
 			}
@@ -56,6 +57,7 @@ the --generation that it prints.`,
 	}
 	generationFlag(cmd, &named)
 	oldValidatorsFlags(cmd, &old)
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up the blocks that the archive has and this data lacks")
 	return cmd
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -77,9 +76,11 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
-	if err := identity.MakeDirs(config.Layout.Data, 0o700); err != nil {
+	release, err := excludeRecoveries(local)
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	for _, p := range local {
 		defer func() {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))
@@ -163,7 +164,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		if err := checkNotPast(p, signed.Mark().Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
-		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip))
+		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, end.givenUp))
 		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
 	}
 	// A proof says more than a trace, which may be of a false history.
@@ -176,6 +177,12 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	found, err := question.ask(ctx)
 	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered); err != nil {
 		return nil, err
+	}
+	if !end.archived && !source.OldValidators.Rehearsal && !local[0].isAbsent(archiveName(local[0].Ledger)) {
+		if err := checkNoRival(ctx, reader, copied, end.End); err != nil {
+			return nil, hint.Next(err, "restore from the archive by leaving out the directory; only if the archive's "+
+				"history is false, use `ferry vouch`")
+		}
 	}
 	if end.doubt != nil {
 		if done.Doubt = end.doubt.Error(); !source.AcceptLoss {
@@ -210,6 +217,9 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := giveCopies(takers, done); err != nil {
 		return nil, err
 	}
+	if err := forgetTraced(local, end.givenUp); err != nil {
+		return nil, err
+	}
 	// The source may be a node's own data, whose last block must be run in the generation that decided it.
 	for _, node := range nodes {
 		if isSameDir(node.Config.DataDir, from) {
@@ -242,7 +252,9 @@ type staged struct {
 	// archived says that it was rebuilt from the archive, and doubt is as rebuild gives it.
 	archived bool
 	doubt    error
-	release  func()
+	// givenUp is zero, or the next block if the archive shows that it was begun and the operator accepts its loss.
+	givenUp uint64
+	release func()
 }
 
 func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, err error) {
@@ -254,29 +266,27 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 		return s, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
 			reader.Layout.NodeData(reader.Ledger.Nodes[0].Name))
 	}
-	known, remembered := map[uint64][]route.Hash{named.Height: {named.Commitment}}, uint64(0)
+	known := map[uint64][]route.Hash{named.Height: {named.Commitment}}
 	for _, p := range r.local {
 		file, err := openWatermark(p)
 		if err != nil {
 			return s, err
 		}
-		traced, err := tracedBy(p, file)
 		mark := file.Mark()
-		known[mark.Height], remembered = append(known[mark.Height], mark.Digest), max(remembered, traced)
-		if err := errors.Join(err, file.Close()); err != nil {
+		known[mark.Height] = append(known[mark.Height], mark.Digest)
+		if err := file.Close(); err != nil {
 			return s, err
 		}
 	}
-	// A trace has only a height, so a lone copy of that block takes the operator's word.
-	signed := func(height uint64, commitment route.Hash) bool {
-		return slices.Contains(known[height], commitment) || source.AcceptLoss && height == remembered
-	}
+	signed := func(height uint64, commitment route.Hash) bool { return slices.Contains(known[height], commitment) }
 	cfg := storedConfig(reader)
 	cfg.DataDir, s.release = filepath.Join(cfg.DataDir, incomingDir), func() {}
 	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil && !r.rebuilt.kept {
 		r.end, err = comet.EndOf(cfg)
 	}
-	s.End, s.doubt = r.end, r.rebuilt.Doubt
+	if s.End, s.doubt = r.end, r.rebuilt.Doubt; source.AcceptLoss && r.rebuilt.IsNextUnproved() {
+		s.givenUp = s.Height + 1
+	}
 	return s, err
 }
 
@@ -364,50 +374,3 @@ func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, name
 	}
 	return local, nil
 }
-
-// checkNotPast refuses a tip that a stopped node has gone past.
-func checkNotPast(p *process, signed uint64, tip hindsight.Tip, hasOtherData bool) error {
-	if dir := p.Layout.NodeData(p.Name); hasOtherData {
-		// Data that cannot be read is what a restore is for, and is kept.
-		if own, _ := comet.ReachOf(storedConfig(p)); own > tip.Height {
-			return hint.Next(
-				fmt.Errorf("%s has block %d, and this data ends at block %d", p.Name, own, tip.Height),
-				"restore from %s instead", hint.Quote(dir))
-		}
-	}
-	if signed > tip.Height {
-		return hint.Next(fmt.Errorf("the watermark of %s shows that it signed block %d, and this data ends at block %d",
-			p.Name, signed, tip.Height), findLater)
-	}
-	return nil
-}
-
-// checkNotTraced refuses a tip that the machine remembers a node going past, whose watermark may have been put back.
-func checkNotTraced(p *process, signed *watermark.File, tip hindsight.Tip) error {
-	traced, err := tracedBy(p, signed)
-	if err != nil || traced <= tip.Height {
-		return err
-	}
-	return hint.Next(
-		fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
-			p.Name, traced, tip.Height),
-		findLater+"; if that block was of a false history, run `ferry vouch` first")
-}
-
-// tracedBy returns the last block that the machine remembers a node signing.
-func tracedBy(p *process, signed *watermark.File) (last uint64, _ error) {
-	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers, nil)
-	if err != nil {
-		return 0, err
-	}
-	for _, trace := range tracesOf(p) {
-		traced, err := signed.Traced(trace, search.Word())
-		if err != nil {
-			return 0, err
-		}
-		last = max(last, traced)
-	}
-	return last, nil
-}
-
-const findLater = "restore from data that has that block: going on from here could undo saved or executed calls"

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -31,10 +31,11 @@ type Recovered struct {
 
 // Vouch records, for each node of a ledger whose key is on this machine, that its data is the ledger's latest. They
 // must all be stopped. On CometBFT they enter the generation that is named, or if that is zero one that begins after
-// the last block that any of them has. The validators of a fenced ledger's other generations are stopped.
+// the last block that any of them has. The validators of a fenced ledger's other generations are stopped. Unless
+// acceptLoss is set, it begins none that lacks a block of the archive's.
 func Vouch(
 	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, named Generation,
-	old OldValidators,
+	old OldValidators, acceptLoss bool,
 ) (_ *Recovered, err error) {
 	if l.TrustRoot != nil {
 		return nil, errors.New("an attached ledger keeps its own blocks, and its adapters look for no later ones")
@@ -47,9 +48,11 @@ func Vouch(
 	if err != nil {
 		return nil, err
 	}
-	if err := identity.MakeDirs(config.Layout.Data, 0o700); err != nil {
+	release, err := excludeRecoveries(local)
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	nodes, traces := make([]comet.Stopped, len(local)), make([][]string, len(local))
 	for i, p := range local {
 		defer func() { err = errors.Join(err, handBack(p)) }()
@@ -75,7 +78,7 @@ func Vouch(
 				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
 				l.Name, done.Generation)
 		}
-		if err := stopDisowned(ctx, local, nodes, named, old, done); err != nil {
+		if err := stopDisowned(ctx, local, nodes, named, old, acceptLoss, done); err != nil {
 			return nil, err
 		}
 		if err := enterAll(nodes, done.Generation); err != nil {
@@ -92,24 +95,41 @@ func Vouch(
 	return done, nil
 }
 
-// stopDisowned reads nothing again, since a vouch gives up whatever was attested after its data.
+// stopDisowned looks at the archive again once it has stopped validators, who may have attested more meanwhile.
 func stopDisowned(
-	ctx context.Context, local []*process, nodes []comet.Stopped, named Generation, old OldValidators, done *Recovered,
+	ctx context.Context, local []*process, nodes []comet.Stopped, named Generation, old OldValidators, acceptLoss bool,
+	done *Recovered,
 ) (err error) {
 	var latest comet.End
+	var dir string
 	for _, node := range nodes {
 		if end, err := comet.EndOf(node.Config); err != nil {
 			return err
 		} else if end.Height >= latest.Height {
-			latest = end
+			latest, dir = end, node.Config.DataDir
 		}
+	}
+	checkKept := func() error {
+		if acceptLoss || old.Rehearsal || !named.IsZero() {
+			return nil
+		}
+		return hint.Next(cmp.Or(checkNoLater(ctx, local[0], latest), checkNoRival(ctx, local[0], dir, latest)),
+			"vouch where the latest data is, or run `ferry restore`, which loses nothing; only to give up the calls "+
+				"of a false history, add --accept-loss")
+	}
+	if err := checkKept(); err != nil {
+		return err
 	}
 	stopper := newStopper(ctx, local[0], purpose{command: "vouch", joined: named}, latest)
 	if done.Generation, err = stopper.toEnter(ctx, done.Generation, named); err != nil {
 		return err
 	}
-	_, err = stopper.takeOver(ctx, local, takeover{word: old}, done, !named.IsZero())
-	return err
+	if again, err := stopper.takeOver(ctx, local, takeover{word: old}, done, !named.IsZero()); !again {
+		return err
+	} else if err := checkKept(); err != nil {
+		return fmt.Errorf("the old validators are now stopped, but: %w", err)
+	}
+	return nil
 }
 
 func enterAll(nodes []comet.Stopped, g Generation) error {

@@ -168,7 +168,7 @@ func (d directory) write(
 		return err
 	}
 	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(err, handDown(root, temporary), file.Sync(), file.Close()); err == nil {
 		err = place(root, temporary, name)
 	}
 	_ = root.Remove(temporary) // It is gone already if it was renamed.

@@ -45,6 +45,9 @@ func replaceAt(root *os.Root, temporary, name string, from Version) error {
 		return err
 	}
 	defer lock.Close()
+	if err := handDown(root, name+lockSuffix); err != nil {
+		return err
+	}
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return &fs.PathError{Op: "lock", Path: lock.Name(), Err: err}
 	}
