@@ -273,7 +273,7 @@ func TestASettlementThatStopsNobodyRollsNoCallBackBeforeItsDeadline(t *testing.T
 	w.editSettlement(file, file, outcome("distant", "rolled-back"))
 	w.Eventually(sign, "they could execute 1 call ")
 	w.editSettlement(file, file, outcome("distant", "executed"))
-	w.Expect(sign, 0, "Executed: 1. Rolled back: 1.")
+	w.Expect(sign+" --written 1", 0, "Executed: 1. Rolled back: 1.")
 	if signed, err := os.ReadFile(file); err != nil || bytes.Contains(signed, []byte("deadline")) {
 		t.Errorf("earlier releases cannot read %s (%v)", signed, err)
 	}

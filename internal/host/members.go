@@ -36,6 +36,9 @@ func (s memberService) Exchange(
 		return nil, err
 	}
 	response := &memberv1.ExchangeResponse{Ledger: s.config.Ledger}
+	if request.GetClock() {
+		response.ClockUnixMs = time.Now().UnixMilli()
+	}
 	for _, raw := range request.GetOffers() {
 		if len(raw) == 0 || raw[0] != member.Tag {
 			return nil, connect.NewError(connect.CodeInvalidArgument, "Exchange takes only members' records")

@@ -20,7 +20,7 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 	if _, err := a.Latest(ctx); err != nil {
 		return nil, err
 	}
-	status, err := a.routeWith(ctx, peer)
+	status, blockTime, err := a.routeWith(ctx, peer)
 	if err != nil {
 		return nil, err
 	} else if !status.GetSuspended() && !status.GetGone() {
@@ -39,7 +39,7 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 			_, to, _ := strings.Cut(ref.Pair.GetTo(), "/")
 			s.Calls = append(s.Calls, SettledCall{
 				From: from, To: to, Lane: uint8(ref.Pair.GetLane()), Index: ref.Index, Key: call.GetKey(),
-				Outcome: outcomeOpen, Deadline: deadlineToCome(call),
+				Outcome: outcomeOpen, Deadline: deadlineToCome(call, blockTime),
 			})
 		}
 	})
@@ -51,13 +51,14 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 	return s, err
 }
 
-// deadlineToCome rounds up to a second. It is zero if the call's has passed, or bars nothing since its deal commits.
-func deadlineToCome(call *ferryv1.CallStatus) time.Time {
-	if deadline := time.UnixMilli(call.GetDeadlineUnixMs()); time.Until(deadline) >= 0 &&
-		!call.GetDeal().GetCommitting() {
-		return deadline.Truncate(time.Second).Add(time.Second).UTC()
+// deadlineToCome rounds up to a second. It is zero if the call's has passed by both the ledger's clock and this
+// machine's, or bars nothing since its deal commits.
+func deadlineToCome(call *ferryv1.CallStatus, blockTime time.Time) time.Time {
+	deadline := time.UnixMilli(call.GetDeadlineUnixMs())
+	if call.GetDeal().GetCommitting() || blockTime.After(deadline) && time.Now().After(deadline) {
+		return time.Time{}
 	}
-	return time.Time{}
+	return deadline.Truncate(time.Second).Add(time.Second).UTC()
 }
 
 // lockedWith returns a Settlement's Locked.
@@ -82,14 +83,15 @@ func (a *Admin) lockedWith(ctx context.Context, peer string) (deals []registry.K
 	return deals, nil
 }
 
-func (a *Admin) routeWith(ctx context.Context, peer string) (*ferryv1.RouteStatus, error) {
+// routeWith also returns the time of the block that it describes.
+func (a *Admin) routeWith(ctx context.Context, peer string) (*ferryv1.RouteStatus, time.Time, error) {
 	response, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
 	for _, status := range response.GetRoutes() {
 		if status.GetPeer() == peer {
-			return status, nil
+			return status, time.UnixMilli(response.GetTimeUnixMs()), nil
 		}
 	}
-	return nil, errors.Join(err, fmt.Errorf("ledger %s has no peer %.80q", a.Ledger.Name, peer))
+	return nil, time.Time{}, errors.Join(err, fmt.Errorf("ledger %s has no peer %.80q", a.Ledger.Name, peer))
 }
 
 // Settle carries out a signed settlement, and returns the height of its last part. That is zero if all were made
@@ -105,7 +107,7 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 		return 0, err
 	}
 	current, errCurrent := a.Current(ctx)
-	status, errRoute := a.routeWith(ctx, s.Gone)
+	status, _, errRoute := a.routeWith(ctx, s.Gone)
 	made, errMade := a.madeWith(ctx, s.Gone)
 	if err := errors.Join(errCurrent, errRoute, errMade); err != nil {
 		return 0, err

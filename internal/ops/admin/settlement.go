@@ -56,6 +56,9 @@ type SettledCall struct {
 	Attested bool   `json:"attested,omitempty"`
 	// Deadline is in a draft if it was still to come. A signed file has none, so that earlier releases can read that.
 	Deadline time.Time `json:"deadline,omitzero"`
+
+	// isCopied says that a copy has given the call all of its outcome.
+	isCopied bool
 }
 
 func (c *SettledCall) pair() route.Pair { return route.Pair{From: c.From, To: c.To, Lane: c.Lane} }
@@ -84,6 +87,14 @@ func (s *Settlement) Pairs() (pairs []route.Pair) {
 		pairs = append(pairs, call.pair())
 	}
 	return slices.Compact(pairs)
+}
+
+// Unheed forgets what copies have shown, and what the file says that they have.
+func (s *Settlement) Unheed() {
+	for i := range s.Calls {
+		s.Calls[i].Attested, s.Calls[i].isCopied = false, false
+	}
+	s.Committed = nil
 }
 
 // Heed gives each call the verdict that a copy of the gone ledger has for it. It fails if the call has another outcome.
@@ -121,8 +132,9 @@ func (c *SettledCall) heed(verdict *route.Message) error {
 		return fmt.Errorf("%v is to be %s, and the ledger's own verdict on it is: %s", c, c.Outcome, verdict.Reason)
 	}
 	// The admins must write the outcome of a call whose result no change can hold, and it then has theirs.
-	if whole := (SettledCall{Result: verdict.Body}); whole.size() <= partBytes || !written {
-		c.Result = slices.Clone(verdict.Body)
+	if whole := (SettledCall{Result: verdict.Body}); whole.size() <= partBytes || !written ||
+		bytes.Equal(c.Result, verdict.Body) {
+		c.Result, c.isCopied = slices.Clone(verdict.Body), true
 	}
 	c.Outcome, c.Attested = verdict.Reason.String(), true
 	return nil
@@ -156,10 +168,23 @@ func (s *Settlement) Lacks(deals []registry.Key) []registry.Key {
 	return slices.DeleteFunc(slices.Clone(deals), func(id registry.Key) bool { return committed[id] })
 }
 
-// Undecided counts the calls that have no outcome, and the locked deals that no copy shows as committed.
+// isPlainRollback reports whether the call is to end as any does of which nothing is known.
+func (c *SettledCall) isPlainRollback() bool {
+	return (c.Outcome == outcomeOpen || c.Outcome == outcomeRolledBack) && len(c.Result) == 0
+}
+
+// Written lists the calls whose outcomes are from no copy, and say more than that they are rolled back.
+func (s *Settlement) Written() []SettledCall {
+	return slices.DeleteFunc(slices.Clone(s.Calls), func(c SettledCall) bool {
+		return c.isCopied || c.isPlainRollback()
+	})
+}
+
+// Undecided counts the calls that are rolled back for want of a verdict, and the locked deals that no copy shows as
+// committed.
 func (s *Settlement) Undecided() (calls, deals int) {
 	for _, call := range s.Calls {
-		if call.Outcome == outcomeOpen {
+		if call.isPlainRollback() {
 			calls++
 		}
 	}
@@ -170,7 +195,8 @@ func (s *Settlement) Undecided() (calls, deals int) {
 // deadlines. It also returns the last of those.
 func (s *Settlement) StillExecutable(now time.Time) (calls int, until time.Time) {
 	for _, call := range s.Calls {
-		if call.Outcome != contract.Executed.String() && !call.Attested && !now.After(call.Deadline) {
+		isDue := call.Deadline.IsZero() || now.After(call.Deadline)
+		if call.Outcome != contract.Executed.String() && !call.Attested && !isDue {
 			if calls++; call.Deadline.After(until) {
 				until = call.Deadline
 			}

@@ -31,10 +31,11 @@ func (a *app) settlementSignCommand() *cobra.Command {
 		Short: "As the gone member, give each of a draft's calls its outcome, and sign it",
 		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
 ledger's archive is read, and each backup that --from names. If you know that another call was executed, first change
-its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have
-the ledger's last block, or with --roll-back-rest.
+its outcome in the file to "executed", and say with --written how many you have changed. Any other call is rolled back
+only if the archive is known to have the ledger's last block, or with --roll-back-rest.
 
-A fenced ledger's validators are stopped for good. If they cannot be, no call is rolled back before its deadline.
+A fenced ledger's validators are stopped for good. If they cannot be, no call is rolled back before its deadline has
+passed, both on this machine and at the survivor.
 
 This takes the member's record key, or in a network without records the ledger's admin key.`,
 		Args: Arguments(2, 2),
@@ -44,6 +45,7 @@ This takes the member's record key, or in a network without records the ledger's
 	rest := cmd.Flags().Bool("roll-back-rest", false,
 		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
 	committed := cmd.Flags().StringSlice("committed", nil, "your records show that these locked `deals` committed")
+	written := cmd.Flags().Int("written", 0, "you have yourself written the outcomes of this `number` of calls")
 	reused := cmd.Flags().StringSlice("without", nil,
 		"these `nodes` are gone, though their addresses take connections; or the survivor, if it is out of reach")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -69,7 +71,10 @@ This takes the member's record key, or in a network without records the ledger's
 		if gone.Archive != "" && !*lost {
 			*from = append(*from, "archive")
 		}
-		g := &signing{app: a, cmd: cmd, network: network, gone: gone, file: s, copies: *from, committed: *committed}
+		g := &signing{
+			app: a, cmd: cmd, network: network, gone: gone, file: s,
+			copies: *from, committed: *committed, written: *written,
+		}
 		if err := g.decide(*rest); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func TestACorrectedSettlementIsNotSaidToBeApplied(t *testing.T) {
 	port.Expect(apply, 0, "already so")
 
 	amend(bank, file, "rolled-back", "executed")
-	bank.Expect(signingOf(file), 0)
+	bank.Expect(signingOf(file)+" --written 1", 0)
 	port.Expect(apply, 1, "index 2", "executed", "cancelled", "cannot be undone")
 
 	amend(bank, file, "executed", "rolled-back")
@@ -113,7 +113,7 @@ func TestASettlementContradictsNoReceipt(t *testing.T) {
 				{From: "echo", To: "echo", Index: index, Key: key, Outcome: outcome, Result: []byte(result)},
 			}
 		})
-		bank.Expect(signingOf(file), 0)
+		bank.Expect(signingOf(file)+" --written 1", 0)
 		return "admin settlement apply port " + file
 	}
 	for _, done := range []string{"final at height", "already so"} {

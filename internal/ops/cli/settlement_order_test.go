@@ -33,7 +33,8 @@ func signedAs(o *testnet.Operator, gone, outcome string) string {
 	o.OK("admin", "peer", "suspend", "port", gone)
 	o.OK("admin", "settlement", "draft", "port", gone, file)
 	amend(o, file, `"open"`, `"`+outcome+`"`)
-	o.OK("admin", "settlement", "sign", gone, file, "--no-archive", "--without", gone+".node0")
+	o.OK("admin", "settlement", "sign", gone, file, "--no-archive", "--without", gone+".node0",
+		"--written", "1", "--roll-back-rest")
 	return "admin settlement apply port " + file
 }
 

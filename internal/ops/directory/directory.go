@@ -18,6 +18,7 @@ import (
 	"crypto"
 	"maps"
 	"slices"
+	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -55,6 +56,18 @@ func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {
 	return a.enough(len(slices.DeleteFunc(slices.Clone(a.seated), func(answer *memberv1.ExchangeResponse) bool {
 		return !holds(answer)
 	})))
+}
+
+// Clock returns the latest time that enough seats say has come, so one of them is sound. It is zero if too few say.
+func (a Answers) Clock() (agreed time.Time) {
+	for _, answer := range a.seated {
+		ms := answer.GetClockUnixMs()
+		hasCome := func(other *memberv1.ExchangeResponse) bool { return other.GetClockUnixMs() >= ms }
+		if at := time.UnixMilli(ms); ms > 0 && at.After(agreed) && a.Agree(hasCome) {
+			agreed = at
+		}
+	}
+	return agreed
 }
 
 // InOffice returns the trust root that a quorum of the seats have in use for their own ledger, whose name is given.

@@ -29,3 +29,16 @@ func TestRecordNeedsOverAThirdOfTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSeatsClockMakesNoTimeCome(t *testing.T) {
+	for want, clocks := range map[int64][]int64{7: {5, 900, 7, 0}, 0: {900, 0, 0, 0}} {
+		var answers Answers
+		answers.set = light.Named("a", "b", "c", "d")
+		for _, ms := range clocks {
+			answers.seated = append(answers.seated, &memberv1.ExchangeResponse{ClockUnixMs: ms})
+		}
+		if got := answers.Clock(); max(got.UnixMilli(), 0) != want {
+			t.Errorf("clocks %v give %v, want %d", clocks, got, want)
+		}
+	}
+}

@@ -104,7 +104,9 @@ type ExchangeRequest struct {
 	// With `roots`, also answer with the former ones.
 	FormerRoots bool `protobuf:"varint,19,opt,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
 	// The encoded trust root that made `attestation`, if that is of former validators.
-	Signers       []byte `protobuf:"bytes,24,opt,name=signers,proto3" json:"signers,omitempty"`
+	Signers []byte `protobuf:"bytes,24,opt,name=signers,proto3" json:"signers,omitempty"`
+	// Also answer with the node's clock.
+	Clock         bool `protobuf:"varint,25,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *ExchangeRequest) GetSigners() []byte {
 	return nil
 }
 
+func (x *ExchangeRequest) GetClock() bool {
+	if x != nil {
+		return x.Clock
+	}
+	return false
+}
+
 type ExchangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -239,7 +248,9 @@ type ExchangeResponse struct {
 	// Expiring roots that this node has shown, and that rotations have replaced since. The last to be replaced is first.
 	FormerRoots []*FormerRoot `protobuf:"bytes,10,rep,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
 	// The peers whose routes a settlement has closed. They come with the records, for `roots` or `stored`.
-	Gone          []string `protobuf:"bytes,11,rep,name=gone,proto3" json:"gone,omitempty"`
+	Gone []string `protobuf:"bytes,11,rep,name=gone,proto3" json:"gone,omitempty"`
+	// The answer to `clock`.
+	ClockUnixMs   int64 `protobuf:"varint,25,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +360,13 @@ func (x *ExchangeResponse) GetGone() []string {
 		return x.Gone
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
 }
 
 // FormerRoot is a trust root that a ledger had.
@@ -763,7 +781,7 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xc2\x02\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xd8\x02\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
@@ -776,7 +794,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\x12 \n" +
 	"\vattestation\x18\x12 \x01(\fR\vattestation\x12!\n" +
 	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\x12\x18\n" +
-	"\asigners\x18\x18 \x01(\fR\asigners\"\xca\x04\n" +
+	"\asigners\x18\x18 \x01(\fR\asigners\x12\x14\n" +
+	"\x05clock\x18\x19 \x01(\bR\x05clock\"\xee\x04\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
@@ -789,7 +808,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x05block\x18\t \x01(\x0e2\x16.ferry.member.v1.BlockR\x05block\x12>\n" +
 	"\fformer_roots\x18\n" +
 	" \x03(\v2\x1b.ferry.member.v1.FormerRootR\vformerRoots\x12\x12\n" +
-	"\x04gone\x18\v \x03(\tR\x04gone\x1a8\n" +
+	"\x04gone\x18\v \x03(\tR\x04gone\x12\"\n" +
+	"\rclock_unix_ms\x18\x19 \x01(\x03R\vclockUnixMs\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
