@@ -61,6 +61,16 @@ func Dismissals(
 }
 
 func dismissalsAt(ctx context.Context, link *rpc.Client, of string, record []byte) (untrusted [][]byte, _ error) {
+	seen, err := askAfterEveryBlock(ctx, link, of, record)
+	if seen.GetUnsure() {
+		err = ErrUnsure
+	}
+	return Bounded(seen.GetAttestations()), err
+}
+
+func askAfterEveryBlock(
+	ctx context.Context, link *rpc.Client, of string, record []byte,
+) (*sightingv1.AttestationsResponse, error) {
 	client := sightingv1connect.NewSightingServiceClient(link.Client)
 	seen, err := client.Attestations(ctx, &sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
 	// The record takes a request of its own, since few nodes need it, and an earlier release refuses a long one.
@@ -71,10 +81,7 @@ func dismissalsAt(ctx context.Context, link *rpc.Client, of string, record []byt
 			seen = more
 		}
 	}
-	if seen.GetUnsure() {
-		err = ErrUnsure
-	}
-	return Bounded(seen.GetAttestations()), err
+	return seen, err
 }
 
 // answerStranger shows another ledger's orders to anyone, since its record may no longer list the nodes that they have
@@ -97,7 +104,7 @@ func (s service) answerStranger(
 	if caller, shown := rpcserver.Caller(ctx); shown && s.config.IsAdded != nil && request.GetRecord() != nil {
 		settlement := s.settlementWith(peer)
 		if settlement != nil && s.config.IsAdded(peer, caller, request.GetRecord()) {
-			response.Settled = true
+			response.Settled, response.Applied = true, SignApplied(s.config.Key, settlement)
 			response.Attestations = Bounded(slices.Insert(response.GetAttestations(), 0, settlement))
 		}
 	}

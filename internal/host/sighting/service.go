@@ -102,6 +102,7 @@ func (s service) routeFrom(peer string) *sightingv1.AttestationsResponse {
 	behind = behind || s.behind.Load()
 	if settlement := s.settlementWith(peer); settlement != nil {
 		response.Settled, response.Attestations = true, [][]byte{settlement}
+		response.Applied = SignApplied(s.config.Key, settlement)
 	}
 	response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
 	return response

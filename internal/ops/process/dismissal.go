@@ -10,21 +10,17 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// heed fails if a member has shown a node what its own member has signed against its validators, unless that has been
-// overruled. No member's own word counts, or any could halt another.
+// heed fails if a member has shown a node what its own member has signed against its validators, with proof that it
+// took effect, unless that has been overruled. No member's word counts alone, or any could halt another.
 func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) error {
 	if tip.Registry == nil {
 		return nil
 	}
 	var reasons []string
-	if slices.ContainsFunc(untrusted, func(shown []byte) bool {
-		change, _, err := registry.DecodeChange(shown)
-		return err == nil && w.hasSigned(tip, member, change.Settle)
-	}) {
-		reasons = append(reasons, "their member has signed a settlement with "+member)
+	if settlement := w.settlementIn(tip, member, untrusted); w.isApplied(tip, member, settlement, untrusted) {
+		reasons = append(reasons, settledWith(member, settlement))
 	}
 	in := w.unseatedIn(tip, untrusted)
 	if !in.IsZero() {
@@ -106,13 +102,4 @@ func (p *process) areAllOverruled() bool {
 		}
 	}
 	return true
-}
-
-func (w witnesses) hasSigned(tip hindsight.Tip, survivor string, s *registry.Settlement) bool {
-	if s == nil || s.Peer != w.Ledger.Name || !s.IsSigned(w.Network.Name, survivor) {
-		return false
-	} else if record := tip.Registry.Member(s.Peer); record != nil {
-		return s.Signer == record.Key
-	}
-	return tip.Registry.IsAdmin(s.Signer)
 }

@@ -10,7 +10,8 @@ import (
 func TestASiblingsNoteCostsLittleMoreThanItsSize(t *testing.T) {
 	nodes, tip, _ := fourShownAnOrder(t)
 	hollow := `{"settle":{"calls":[{}` + strings.Repeat(",{}", 60_000) + `]}}`
-	note, err := json.Marshal(dismissalNote{Member: "bank", Shown: [][]byte{[]byte(hollow), signedAway(tip)}})
+	shown := append([][]byte{[]byte(hollow)}, nodes[0].withOwnWord(signedAway(tip))...)
+	note, err := json.Marshal(dismissalNote{Member: "bank", Shown: shown})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ import (
 type dismissalNote struct {
 	Member string   `json:"member,omitempty"`
 	Shown  [][]byte `json:"shown,omitempty"`
-	// Overruled has the sentences of dismissals, each of which names its survivor or its generation.
+	// Overruled has the sentences of dismissals, each of which names its settlement or its generation.
 	Overruled []string `json:"overruled,omitempty"`
 	Node      string   `json:"node,omitempty"`
 	Signature []byte   `json:"signature,omitempty"`
@@ -193,5 +193,5 @@ func (p *process) withSiblings(ctx context.Context, ask func(context.Context, le
 const ownDisk = "its own disk"
 
 func (w witnesses) askOwnDisk(_ context.Context, tip hindsight.Tip) ([][]byte, error) {
-	return nil, w.heedNotes(tip, bookOf(w.process).OwnDismissals())
+	return nil, w.heedNotes(tip, w.ownNotes(tip))
 }

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -174,7 +173,7 @@ func TestSparesOverruleNothing(t *testing.T) {
 		"four nodes, none of which is known": {[]int{unheard, unheard, unheard, unheard}, true},
 	} {
 		nodes, tip, seats := withTwoSpares(t)
-		w, dismissal := nodes[5], dismissalNote{Member: "bank", Shown: [][]byte{signedAway(tip)}}
+		w, dismissal := nodes[5], dismissalNote{Member: "bank", Shown: nodes[5].withOwnWord(signedAway(tip))}
 		for i, seat := range c.proved {
 			if seat == retired {
 				proveTo(t, w, nodes[i], identity.NewKey())
@@ -205,7 +204,7 @@ func TestAnOverrulingIsNoWordOnTheMembersNextDismissal(t *testing.T) {
 	if err := cmp.Or(w.proceed([]string{"bank"}), w.heed(tip, "bank", order.Shown)); err != nil {
 		t.Fatal(err)
 	}
-	if w.heed(tip, "bank", [][]byte{signedAway(tip)}) == nil || w.isOverruled("bank") {
+	if w.heed(tip, "bank", w.withOwnWord(signedAway(tip))) == nil || w.isOverruled("bank") {
 		t.Error("the node is deaf to a settlement")
 	}
 }
@@ -238,14 +237,4 @@ func TestAnOverruledOrderHidesNoOther(t *testing.T) {
 			t.Fatalf("order %d cannot be overruled: %v", len(shown), err)
 		}
 	}
-}
-
-func TestOneNodeCannotHaltALedgerWithASettlementThatWasNeverApplied(t *testing.T) {
-	nodes, tip, _ := fourShownAnOrder(t)
-	note, err := json.Marshal(dismissalNote{Member: "bank", Shown: [][]byte{signedAway(tip)}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	openbug.Shows(t, "A settlement that was signed and never applied lets one faulty node halt the signer's ledger",
-		nodes[0].heedNotes(tip, [][]byte{note}))
 }

@@ -118,7 +118,7 @@ func (w witnesses) nodesOf(
 				}
 			}
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
-			return untrusted, cmp.Or(w.heed(tip, other.Name, untrusted), err)
+			return untrusted, cmp.Or(w.heed(tip, other.Name, w.withProof(ctx, tip, other.Name, untrusted)), err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)

@@ -77,31 +77,36 @@ func (p *process) signersOf(seated route.TrustRoot, shown []unseating) (signers 
 
 // unseatedIn returns the generation in which an order has replaced a node's validators, or zero. The admins may never
 // have used an order, so it takes the word of more of the new validators than may lie. It spares a node that is in that
-// generation, and has yet to copy its block, or in a later one. It passes over an order that is overruled.
+// generation, and has yet to copy its block, or in a later one. It passes over all that was said in a generation
+// that is overruled.
 func (w witnesses) unseatedIn(tip hindsight.Tip, untrusted [][]byte) Generation {
-	shown := unseatingsIn(untrusted)
-	for i, u := range shown {
-		if w.isVoid(dismissedSince(replacedIn(u.Generation)).Error()) {
-			shown[i].Order = nil // Its signatures stay, since a validator leaves only one for each order.
-		}
-	}
-	return w.unseatedBy(tip, shown)
+	return w.unseatedBy(tip, slices.DeleteFunc(unseatingsIn(untrusted), func(u unseating) bool {
+		return w.isVoid(dismissedSince(replacedIn(u.Generation)).Error())
+	}))
 }
 
-func (w witnesses) unseatedBy(tip hindsight.Tip, shown []unseating) Generation {
+// wordsIn returns those of one generation.
+func wordsIn(g Generation, shown []unseating) []unseating {
+	return slices.DeleteFunc(slices.Clone(shown), func(u unseating) bool { return u.Generation != g })
+}
+
+// unseatedBy names the generation that most have signed for, since anyone can put an order beside another's name.
+func (w witnesses) unseatedBy(tip hindsight.Tip, shown []unseating) (in Generation) {
 	later := slices.DeleteFunc(shown, func(u unseating) bool {
 		return generation.Compare(w.generation, u.Generation) >= 0
 	})
+	most := -1
 	for _, u := range later {
 		if u.Order == nil || !w.isReplacedBy(tip, u.Order) {
 			continue
 		}
 		seated := seatedBy(w.process, u.Order)
-		if len(w.signersOf(seated, later)) >= min(light.SetOf(seated).Enough(), mostSigners) {
-			return u.Generation
+		own := len(w.signersOf(seated, wordsIn(u.Generation, later)))
+		if own > most && len(w.signersOf(seated, later)) >= min(light.SetOf(seated).Enough(), mostSigners) {
+			in, most = u.Generation, own
 		}
 	}
-	return Generation{}
+	return in
 }
 
 func (w witnesses) isReplacedBy(tip hindsight.Tip, order *Reseating) bool {
@@ -204,10 +209,13 @@ func (d *dismisser) tellNode(ctx context.Context, node ledger.Node) error {
 	return sighting.Dismiss(ctx, node, d.PrivateKey, encoded)
 }
 
+// addsTo counts only this generation's words if the order was used in it, since those of an earlier use may be void.
 func (d *dismisser) addsTo(held []unseating) bool {
-	hasOrder := slices.ContainsFunc(held, func(u unseating) bool {
-		return u.Order != nil && seatedBy(d.process, u.Order).Equal(d.seated)
-	})
+	isOrder := func(u unseating) bool { return u.Order != nil && seatedBy(d.process, u.Order).Equal(d.seated) }
+	if own := wordsIn(d.word.Generation, held); slices.ContainsFunc(own, isOrder) {
+		held = own
+	}
 	signers := d.signersOf(d.seated, held)
-	return hasOrder && len(signers) < min(len(d.signersOf(d.seated, append(held, d.word))), mostSigners)
+	return slices.ContainsFunc(held, isOrder) &&
+		len(signers) < min(len(d.signersOf(d.seated, append(held, d.word))), mostSigners)
 }
