@@ -25,7 +25,9 @@ func SignApplied(key ed25519.PrivateKey, settlement []byte) []byte {
 // SaidApplied returns the check of such words on one settlement.
 func SaidApplied(settlement []byte) func(node identity.PublicKey, signature []byte) bool {
 	signed := appliedBytes(settlement)
-	return func(node identity.PublicKey, signature []byte) bool { return ed25519.Verify(node[:], signed, signature) }
+	return func(node identity.PublicKey, signature []byte) bool {
+		return ed25519.Verify(node[:], signed, signature)
+	}
 }
 
 // HasApplied reports whether a node of the survivor says that its own ledger has applied a settlement. It would show

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/ops/admin"
 )
@@ -34,7 +35,7 @@ func TestR29TheSignersClockAloneEndsNoDeadline(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	port.OK("admin", "peer", "suspend", "port", "bank")
 	port.OK("admin", "settlement", "draft", "port", "bank", file)
-	editSettlement(bank, file, func(s *admin.Settlement) { s.Calls[0].Deadline = s.Calls[0].Deadline.AddDate(0, 0, -1) })
+	editSettlement(bank, file, func(s *admin.Settlement) { s.Calls[0].Deadline = time.Now().Add(-time.Hour) })
 	draft, err := os.ReadFile(file)
 	bank.Must(err)
 	bank.Expect(signingOf(file), 0, "Rolled back: 1")

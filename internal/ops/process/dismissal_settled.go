@@ -145,7 +145,9 @@ func (w witnesses) ownNotes(tip hindsight.Tip) [][]byte {
 	settlement := w.settlementIn(tip, own.Member, sighting.Bounded(own.Shown))
 	if settlement == nil {
 		return notes
-	} else if len(own.Shown) == 1 && slices.Contains(own.Overruled, dismissedSince(signedASettlement(own.Member)).Error()) {
+	}
+	anySettlement := dismissedSince(signedASettlement(own.Member)).Error()
+	if len(own.Shown) == 1 && slices.Contains(own.Overruled, anySettlement) {
 		w.Latest.void.Store(dismissedSince(settledWith(own.Member, settlement)).Error(), true)
 		return notes
 	}
