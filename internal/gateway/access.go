@@ -16,6 +16,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/login"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -46,8 +47,8 @@ type grant struct {
 	readOnly bool
 	life     context.Context
 	close    context.CancelCauseFunc
-	// until is set in the copy of a request that came with an OIDC token or a certificate.
-	until time.Time
+	// login is set in the copy of a request that came with an OIDC token or a certificate.
+	login *login.Caller
 	*shares
 }
 
@@ -117,8 +118,8 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 // ended returns the error for a request whose grant is over. Cancellation reaches a request's context a
 // moment later, so whatever acts for a long-lived request asks here first.
 func (t *grant) ended() error {
-	if t.life.Err() == nil && !t.until.IsZero() && !time.Now().Before(t.until) {
-		return errLoginExpired
+	if t.life.Err() == nil && t.login != nil {
+		return endOf(t.login)
 	}
 	return context.Cause(t.life)
 }
@@ -198,8 +199,9 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
-		if !t.until.IsZero() {
-			defer time.AfterFunc(time.Until(t.until), cancel).Stop()
+		if t.login != nil {
+			defer time.AfterFunc(time.Until(t.login.Until), cancel).Stop()
+			defer context.AfterFunc(t.login.Trust, cancel)()
 		}
 
 		body := quota.UploadOf(ctx)
@@ -273,7 +275,7 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "%s", problem)
 	}
 	if !caller.Until.IsZero() {
-		t = t.endingAt(caller.Until)
+		t = t.endingWith(caller)
 	}
 	return t, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -114,12 +113,20 @@ func (a *access) grantFor(caller *login.Caller, ledger string) (found *grant, pr
 	return nil, fmt.Sprintf("no token of ledger %s has the login %.600s", ledger, fmt.Sprintf("%q", caller.Logins))
 }
 
-// endingAt returns the grant for a request whose credential expires.
-func (t *grant) endingAt(until time.Time) *grant {
+// endingWith returns the grant for a request whose credential can expire or be withdrawn.
+func (t *grant) endingWith(caller *login.Caller) *grant {
 	bounded := *t
-	bounded.until = until
+	bounded.login = caller
 	return &bounded
 }
 
-var errLoginExpired = cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_BAD_TOKEN, 0,
-	"the OIDC token or client certificate "+login.ErrExpired.Error()))
+// endOf returns the error for a request whose login is over. Another credential may serve for the same request.
+func endOf(caller *login.Caller) error {
+	err := caller.Ended()
+	if err == nil {
+		return nil
+	} else if errors.Is(err, login.ErrExpired) {
+		err = fmt.Errorf("the OIDC token or client certificate %w", err)
+	}
+	return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_BAD_TOKEN, 0, err.Error()))
+}

@@ -21,7 +21,8 @@ func checkOrigins(origins []string) error {
 	return nil
 }
 
-// withOrigins lets the pages of the given origins call the gateway from a browser (CORS).
+// withOrigins lets the pages of the given origins call the gateway from a browser (CORS). It refuses any other
+// page's request, since some need no preflight, and a browser shows its certificate whoever asks.
 func withOrigins(origins []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		origin, header := r.Header.Get("Origin"), w.Header()
@@ -32,7 +33,7 @@ func withOrigins(origins []string, next http.Handler) http.Handler {
 			header.Set("Access-Control-Expose-Headers", "Grpc-Status, Grpc-Message, Grpc-Status-Details-Bin")
 		}
 		switch {
-		case r.Method != http.MethodOptions || origin == "":
+		case origin == "", allowed && r.Method != http.MethodOptions:
 			next.ServeHTTP(w, r)
 		case allowed:
 			header.Set("Access-Control-Allow-Methods", "POST, GET, PUT, DELETE")

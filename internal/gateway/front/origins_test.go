@@ -13,3 +13,17 @@ func TestAnOriginThatNoBrowserSendsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestThatNeedsNoPreflightIsServedOnlyForAnAllowedPage(t *testing.T) {
+	for origin, want := range map[string]bool{
+		"": true, "https://app.example.com": true, "https://other.example.com": false, "null": false,
+	} {
+		served, request := false, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/documents", nil)
+		request.Header.Set("Origin", origin)
+		api := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served = true })
+		withOrigins([]string{"https://app.example.com"}, api).ServeHTTP(httptest.NewRecorder(), request)
+		if served != want {
+			t.Errorf("for the origin %q, served is %v", origin, served)
+		}
+	}
+}

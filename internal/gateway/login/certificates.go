@@ -6,10 +6,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,44 +17,71 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// authoritiesAge is how long the authorities are trusted before their file is read again.
-const authoritiesAge = 10 * time.Second
+// authoritiesEvery is how often their file is read. A change counts once two readings agree, since the file may be
+// caught while it is rewritten.
+const authoritiesEvery = 2 * time.Second
 
 // authorities are those of client certificates.
 type authorities struct {
 	file    string
 	log     *slog.Logger
 	current atomic.Pointer[trusted]
-	// mu is held while the file is read. No request waits for that, since its disk may hang.
-	mu sync.Mutex
 }
 
 type trusted struct {
+	*anchors[*x509.Certificate]
+	listed []*x509.Certificate
 	pool   *x509.CertPool
-	read   time.Time
-	proved proved
 }
 
-func (a *authorities) load() error {
-	next := trusted{read: time.Now(), proved: newProved()}
-	var err error
-	if next.pool, err = identity.LoadAuthorities(a.file); err != nil && a.current.Load() != nil {
-		next.pool = a.current.Load().pool
+func newAuthorities(file string, log *slog.Logger) (*authorities, error) {
+	listed, err := identity.ReadAuthorities(file)
+	if err != nil {
+		return nil, err
 	}
-	a.current.Store(&next)
-	return err
+	a := &authorities{file: file, log: log}
+	a.current.Store(&trusted{anchors: &anchors[*x509.Certificate]{proved: newProved()}})
+	a.trustOnly(listed)
+	return a, nil
+}
+
+func (a *authorities) trustOnly(listed []*x509.Certificate) {
+	keys, pool := map[string]*x509.Certificate{}, x509.NewCertPool()
+	for _, authority := range listed {
+		keys[string(authority.Raw)] = authority
+		pool.AddCert(authority)
+	}
+	a.current.Store(&trusted{a.current.Load().followedBy(keys), listed, pool})
+}
+
+// follow trusts what the file lists, which is nothing if it is gone or empty.
+func (a *authorities) follow(ctx context.Context) {
+	same := func(a, b []*x509.Certificate) bool { return slices.EqualFunc(a, b, (*x509.Certificate).Equal) }
+	ticker := time.NewTicker(authoritiesEvery)
+	defer ticker.Stop()
+	for before := a.current.Load().listed; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		listed, err := identity.ReadAuthorities(a.file)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, identity.ErrNoAuthority) {
+			a.log.Warn("cannot read the --client-authority again; trusting the last one", "error", err)
+			continue
+		}
+		if same(listed, before) && !same(listed, a.current.Load().listed) {
+			a.log.Info("the --client-authority has changed", "authorities", len(listed))
+			a.trustOnly(listed)
+		}
+		before = listed
+	}
 }
 
 func (a *authorities) check(chain []*x509.Certificate) (*Caller, error) {
-	if time.Since(a.current.Load().read) > authoritiesAge && a.mu.TryLock() {
-		if err := a.load(); err != nil {
-			a.log.Warn("cannot read the --client-authority again; trusting the last one", "error", err)
-		}
-		a.mu.Unlock()
-	}
 	now, leaf := a.current.Load(), chain[0]
 	hash := sha256.Sum256(leaf.Raw)
-	if caller, _ := now.proved.Get(hash); caller != nil && time.Now().Before(caller.Until) {
+	if caller := now.caller(hash); caller != nil {
 		return caller, nil
 	}
 	between := x509.NewCertPool()
@@ -70,7 +97,8 @@ func (a *authorities) check(chain []*x509.Certificate) (*Caller, error) {
 		return nil, fmt.Errorf("the client certificate is not good: %.300s", err.Error())
 	}
 	first := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-	caller := newCaller(first.NotAfter, loginsOf(leaf)...)
+	root := chains[0][len(chains[0])-1]
+	caller := newCaller(now.all[string(root.Raw)].trust, first.NotAfter, loginsOf(leaf)...)
 	now.proved.Add(hash, caller)
 	return caller, nil
 }

@@ -2,17 +2,16 @@ package login
 
 import (
 	"context"
+	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 
 	"tidewater.example/ferry/internal/transport/issuers"
@@ -25,22 +24,17 @@ const (
 	fetchEvery = time.Second
 )
 
-// issuer keeps an issuer's keys. The library's own key set would ask again for every forged token, never drop a key,
+// issuer keeps an issuer's keys. A library's remote key set would ask again for every forged token, never drop a key,
 // and give one error for a bad signature and an issuer that is down.
 type issuer struct {
 	url, audience string
 	client        *http.Client
 	log           *slog.Logger
-	keys          atomic.Pointer[keySet]
+	keys          atomic.Pointer[anchors[any]]
 
 	mu sync.Mutex
 	// last is the latest fetch, which may have yet to begin or to end.
 	last *fetch
-}
-
-type keySet struct {
-	oidc.StaticKeySet
-	proved proved
 }
 
 type fetch struct {
@@ -55,7 +49,7 @@ func newIssuer(ctx context.Context, url, audience string, log *slog.Logger) (*is
 		return nil, err
 	}
 	i := &issuer{url: url, audience: audience, client: issuers.NewClient(), log: log}
-	i.keys.Store(&keySet{proved: newProved()})
+	i.keys.Store(&anchors[any]{proved: newProved()})
 	i.last = &fetch{began: time.Now(), done: make(chan struct{})}
 	close(i.last.done)
 	if err := i.load(ctx); errors.Is(err, issuers.ErrWrong) {
@@ -67,7 +61,7 @@ func newIssuer(ctx context.Context, url, audience string, log *slog.Logger) (*is
 }
 
 func (i *issuer) warn(err error) {
-	i.log.Warn("cannot fetch an issuer's keys; using those that it last gave", "issuer", i.url, "error", err)
+	i.log.Warn("cannot fetch an issuer's keys; using those that it last listed", "issuer", i.url, "error", err)
 }
 
 // refresh returns a fetch that has yet to begin, or that began after a time. One runs at once, and one waits.
@@ -102,32 +96,21 @@ func (i *issuer) load(ctx context.Context) error {
 	if err := issuers.Get(ctx, i.client, endpoints.Keys, &listed); err != nil {
 		return err
 	}
-	next := &keySet{proved: newProved()}
+	keys := map[string]any{}
 	for _, text := range listed.Keys {
 		var key jose.JSONWebKey
-		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has others passed over.
-			next.PublicKeys = append(next.PublicKeys, key.Key)
+		if key.UnmarshalJSON(text) != nil || !key.IsPublic() || key.Use == "enc" {
+			continue // RFC 7517 has these passed over.
+		}
+		if name, err := key.Thumbprint(crypto.SHA256); err == nil {
+			keys[string(name)] = key.Key
 		}
 	}
-	if len(next.PublicKeys) == 0 {
+	if listed.Keys != nil { // An answer with no list at all withdraws nothing.
+		i.keys.Store(i.keys.Load().followedBy(keys))
+	}
+	if len(keys) == 0 {
 		return fmt.Errorf("%s has no key for signatures", endpoints.Keys)
 	}
-	if !reflect.DeepEqual(next.PublicKeys, i.keys.Load().PublicKeys) {
-		i.keys.Store(next)
-	}
 	return nil
-}
-
-// Run keeps the issuers' keys fresh until ctx ends.
-func (c *Checker) Run(ctx context.Context) {
-	for len(c.issuers) > 0 {
-		select {
-		case <-time.After(keysAge):
-		case <-ctx.Done():
-			return
-		}
-		for _, i := range c.issuers {
-			i.refresh(time.Now())
-		}
-	}
 }

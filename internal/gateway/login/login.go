@@ -31,10 +31,20 @@ type Caller struct {
 	// Hashes are those of the Logins.
 	Hashes []registry.Key
 	Until  time.Time
+	// Trust ends once the gateway no longer trusts what signed the credential. It is nil for a secret.
+	Trust context.Context
 }
 
-func newCaller(until time.Time, logins ...registry.Login) *Caller {
-	caller := &Caller{Logins: logins, Until: until}
+// Ended returns ErrExpired or ErrWithdrawn once a login's credential proves nothing.
+func (c *Caller) Ended() error {
+	if !time.Now().Before(c.Until) {
+		return ErrExpired
+	}
+	return context.Cause(c.Trust)
+}
+
+func newCaller(trust context.Context, until time.Time, logins ...registry.Login) *Caller {
+	caller := &Caller{Logins: logins, Until: until, Trust: trust}
 	for _, login := range logins {
 		caller.Hashes = append(caller.Hashes, login.Hash())
 	}
@@ -71,8 +81,8 @@ func New(ctx context.Context, options Options, log *slog.Logger) (*Checker, erro
 	}
 	c := &Checker{issuers: map[string]*issuer{}}
 	if options.AuthorityFile != "" {
-		c.authorities = &authorities{file: options.AuthorityFile, log: log}
-		if err := c.authorities.load(); err != nil {
+		var err error
+		if c.authorities, err = newAuthorities(options.AuthorityFile, log); err != nil {
 			return nil, fmt.Errorf("--client-authority: %w", err)
 		}
 	}
@@ -83,4 +93,21 @@ func New(ctx context.Context, options Options, log *slog.Logger) (*Checker, erro
 		}
 	}
 	return c, nil
+}
+
+// Run keeps the issuers' keys and the authorities fresh until ctx ends.
+func (c *Checker) Run(ctx context.Context) {
+	if c.authorities != nil {
+		go c.authorities.follow(ctx) // Nothing waits for it, since the file's disk may hang.
+	}
+	for len(c.issuers) > 0 {
+		select {
+		case <-time.After(keysAge):
+		case <-ctx.Done():
+			return
+		}
+		for _, i := range c.issuers {
+			i.refresh(time.Now())
+		}
+	}
 }

@@ -5,10 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
@@ -21,13 +19,16 @@ var algorithms = []jose.SignatureAlgorithm{
 	jose.EdDSA,
 }
 
+// earlyBy is how far an issuer's clock may be ahead.
+const earlyBy = 5 * time.Minute
+
 // ErrNoJWT is for a bearer token of another kind.
 var ErrNoJWT = errors.New("the token is no signed JWT")
 
 // Proved returns the caller of an OIDC token that has been checked and is still good, or else nil. It does not block.
 func (c *Checker) Proved(hash [sha256.Size]byte) *Caller {
 	for _, i := range c.issuers {
-		if caller, _ := i.keys.Load().proved.Get(hash); caller != nil && time.Now().Before(caller.Until) {
+		if caller := i.keys.Load().caller(hash); caller != nil {
 			return caller
 		}
 	}
@@ -36,39 +37,53 @@ func (c *Checker) Proved(hash [sha256.Size]byte) *Caller {
 
 // Token checks an OIDC token. It waits for the issuer if none of the known keys has signed it.
 func (c *Checker) Token(ctx context.Context, token string) (*Caller, error) {
-	var unchecked jwt.Claims
+	// This decoder heeds the case of names, and refuses one that comes twice.
+	var claims jwt.Claims
 	parsed, err := jwt.ParseSigned(token, algorithms)
-	if err != nil || parsed.UnsafeClaimsWithoutVerification(&unchecked) != nil {
+	if err != nil || parsed.UnsafeClaimsWithoutVerification(&claims) != nil {
 		return nil, ErrNoJWT
 	}
-	i := c.issuers[unchecked.Issuer]
+	i := c.issuers[claims.Issuer]
 	if i == nil {
-		return nil, fmt.Errorf("the token's issuer %.200q is no --oidc-issuer of this gateway", unchecked.Issuer)
+		return nil, fmt.Errorf("the token's issuer %.200q is no --oidc-issuer of this gateway", claims.Issuer)
 	}
-	asked, keys := time.Now(), i.keys.Load()
-	if _, err := keys.VerifySignature(ctx, token); err != nil {
+	asked := time.Now()
+	trust := i.signerOf(parsed)
+	if trust == nil {
 		fetched := i.refresh(asked)
 		select {
 		case <-fetched.done:
 		case <-ctx.Done():
 			return nil, ErrUnchecked
 		}
-		if keys = i.keys.Load(); fetched.err != nil {
+		if trust = i.signerOf(parsed); fetched.err != nil {
 			return nil, ErrUnchecked
 		}
 	}
-	config := &oidc.Config{ClientID: i.audience, SupportedSigningAlgs: []string{parsed.Headers[0].Algorithm}}
-	checked, err := oidc.NewVerifier(i.url, keys, config).Verify(ctx, token)
-	_, expired := errors.AsType[*oidc.TokenExpiredError](err)
-	switch {
-	case expired && unchecked.Expiry == nil:
+	switch now := time.Now(); {
+	case trust == nil:
+		return nil, errors.New("the OIDC token is not good: none of the issuer's keys has made its signature")
+	case !claims.Audience.Contains(i.audience):
+		return nil, fmt.Errorf("the OIDC token is not good: its audience is %.200s, and not %q",
+			fmt.Sprintf("%q", claims.Audience), i.audience)
+	case claims.Expiry == nil:
 		return nil, errors.New("the OIDC token has no expiry")
-	case expired:
+	case claims.Expiry.Time().Before(now):
 		return nil, fmt.Errorf("the OIDC token %w", ErrExpired)
-	case err != nil:
-		return nil, fmt.Errorf("the OIDC token is not good: %.300s", strings.TrimPrefix(err.Error(), "oidc: "))
+	case claims.NotBefore.Time().After(now.Add(earlyBy)):
+		return nil, errors.New("the OIDC token is not valid yet")
 	}
-	caller := newCaller(checked.Expiry, registry.OIDCLogin(i.url, checked.Subject))
-	keys.proved.Add(sha256.Sum256([]byte(token)), caller)
+	caller := newCaller(trust, claims.Expiry.Time(), registry.OIDCLogin(i.url, claims.Subject))
+	i.keys.Load().proved.Add(sha256.Sum256([]byte(token)), caller)
 	return caller, nil
+}
+
+// signerOf returns the trust in the key that has signed a token, or nil.
+func (i *issuer) signerOf(token *jwt.JSONWebToken) context.Context {
+	for _, signer := range i.keys.Load().all {
+		if token.Claims(signer.key) == nil {
+			return signer.trust
+		}
+	}
+	return nil
 }

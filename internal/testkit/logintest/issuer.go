@@ -97,6 +97,17 @@ func (i *Issuer) Token(client string, audience ...string) string {
 	return token.AccessToken
 }
 
+// Sign makes a token of any claims, in JSON.
+func (i *Issuer) Sign(claims string) string {
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.RS256, Key: i.key.Load().key}, nil)
+	must(i.t, err)
+	signed, err := signer.Sign([]byte(claims))
+	must(i.t, err)
+	token, err := signed.CompactSerialize()
+	must(i.t, err)
+	return token
+}
+
 // store has what the client credentials grant needs.
 type store struct {
 	op.Storage
