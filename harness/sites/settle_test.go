@@ -97,6 +97,8 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Expect("admin settlement sign port "+edited, 1, "own verdict on it is: stalled")
 	w.editSettlement(file, file, outcome("by-hand", "executed"))
 	w.Expect("admin settlement sign port "+file, 1, "no copy of port shows", `"by-hand" is "executed"`)
+	w.editSettlement(file, edited, outcome("unheard", "stalled")) // The copy confirms this one, which covers no other.
+	w.Expect("admin settlement sign port "+edited+" --written 1", 1, "gives 2 calls an outcome")
 	w.Expect("admin settlement sign port "+file+" --written 1", 0, "Rolled back")
 	w.editSettlement(file, edited, outcome("undelivered", "executed"))
 	w.Expect("admin settlement apply bank "+edited, 1, "not as it was signed")

@@ -173,7 +173,7 @@ func (c *SettledCall) isPlainRollback() bool {
 	return (c.Outcome == outcomeOpen || c.Outcome == outcomeRolledBack) && len(c.Result) == 0
 }
 
-// Written lists the calls whose outcomes are from no copy, and say more than that they are rolled back.
+// Written lists the calls whose outcomes say more than that they are rolled back, and that no copy has confirmed yet.
 func (s *Settlement) Written() []SettledCall {
 	return slices.DeleteFunc(slices.Clone(s.Calls), func(c SettledCall) bool {
 		return c.isCopied || c.isPlainRollback()

@@ -27,8 +27,8 @@ type signing struct {
 	file    *admin.Settlement
 	// copies are those of the gone ledger, and committed has the deals that its admin names.
 	copies, committed []string
-	// written is how many calls its admin has given an outcome in the file.
-	written int
+	// written is how many calls its admin says that it has given an outcome, and found is how many the file came with.
+	written, found int
 	// survivorTime had come by the survivor's clocks before any copy was read. It is zero if they have not said.
 	survivorTime time.Time
 	// stopper is nil until the archive has been read.
@@ -38,7 +38,7 @@ type signing struct {
 // decide gives the file what the copies show. A refusal of the first reading stops nothing, and only a reading that
 // follows the stops has all that the ledger will ever do.
 func (g *signing) decide(rollBackRest bool) error {
-	g.survivorTime = g.askSurvivorTime()
+	g.found, g.survivorTime = len(g.file.Written()), g.askSurvivorTime()
 	if err := g.read(rollBackRest); err != nil || g.stopper == nil {
 		return err
 	}
@@ -131,15 +131,15 @@ const shownWritten = 20
 // checkWritten refuses outcomes that the survivor may have put into its draft.
 func (g *signing) checkWritten() error {
 	written := g.file.Written()
-	if len(written) == 0 || len(written) == g.written {
+	if len(written) == 0 || g.found == g.written {
 		return nil
 	}
 	var shown strings.Builder
 	for _, call := range written[:min(len(written), shownWritten)] {
 		fmt.Fprintf(&shown, "\n  %.70q is %.40q, with a result of %d bytes", call.Key, call.Outcome, len(call.Result))
 	}
-	return hint.Next(fmt.Errorf("the file gives %s an outcome that no copy of %s shows, among them:%s",
-		count(len(written), "call"), g.gone.Name, &shown),
+	return hint.Next(fmt.Errorf("the file gives %s an outcome, and no copy of %s shows %d of those, such as:%s",
+		count(g.found, "call"), g.gone.Name, len(written), &shown),
 		"nothing is signed: give --written with the number of outcomes that you wrote yourself, and make any other "+
 			"\"open\" again, with no result")
 }

@@ -143,11 +143,11 @@ func (w witnesses) ownNotes(tip hindsight.Tip) [][]byte {
 	book := bookOf(w.process)
 	notes, own := book.OwnDismissals(), notesIn([][]byte{book.OwnDismissal()})[0]
 	settlement := w.settlementIn(tip, own.Member, sighting.Bounded(own.Shown))
-	if settlement == nil {
+	if settlement == nil || len(own.Shown) > 1 || own.Node != w.Name {
 		return notes
 	}
 	anySettlement := dismissedSince(signedASettlement(own.Member)).Error()
-	if len(own.Shown) == 1 && slices.Contains(own.Overruled, anySettlement) {
+	if slices.Contains(own.Overruled, anySettlement) {
 		w.Latest.void.Store(dismissedSince(settledWith(own.Member, settlement)).Error(), true)
 		return notes
 	}
