@@ -1,6 +1,10 @@
 package front
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
 
 func TestAnOriginThatNoBrowserSendsIsRefused(t *testing.T) {
 	for origin, ok := range map[string]bool{
