@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const allowWrites = "let this machine write to the archive, and run this again"
@@ -22,20 +23,38 @@ var errNoFence = errors.New("the ledger has no fence, which takes off-site block
 // refusal stops nothing. It then stops, and reads again, until a reading leaves nothing more to stop.
 type Stopper struct {
 	node *process
-	// command is named in each stop, and left is the generation of the data that it has read.
-	command string
-	left    Generation
+	purpose
+	// left is the generation of the data that it has read.
+	left Generation
 	// site is nil if no stop is to be written.
 	site *offsite.Site
 	// doubt says why the stops may not reach the old validators.
 	doubt error
+	// quorum is where the survey has found the gates of a quorum, unless there is a doubt.
+	quorum gatesOf
 	// done has the generations that were wholly stopped before the next reading.
 	done []Generation
 }
 
+// gatesOf names those of some validators in one generation.
+type gatesOf struct {
+	in    Generation
+	seats route.TrustRoot
+}
+
+// A purpose is what a recovery tells its Stopper.
+type purpose struct {
+	// command is named in each stop.
+	command string
+	// joined is a generation that is to be left running, or zero.
+	joined Generation
+	// unseats says that validators lose their seats without their machines' having a say.
+	unseats bool
+}
+
 // newStopper writes nothing.
-func newStopper(ctx context.Context, p *process, command string, data comet.End) *Stopper {
-	s, cfg := &Stopper{node: p, command: command, left: data.Generation}, storedConfig(p)
+func newStopper(ctx context.Context, p *process, why purpose, data comet.End) *Stopper {
+	s, cfg := &Stopper{node: p, purpose: why, left: data.Generation}, storedConfig(p)
 	if p.Ledger.Archive == "" {
 		s.doubt = errNoFence
 	} else if p.isAbsent(archiveName(p.Ledger)) {
@@ -53,17 +72,7 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
 	// An empty node knows no rules, but only those that have a fence make gates.
 	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
-	gates, err := site.Gates(ctx, data.Generation)
-	isCovered := gates.Covers(data.Tip.Root)
-	// A generation that has made no block may have no gates yet. Those of the one before then stand for them.
-	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
-	if (data.Height <= data.Generation.Height || data.Reseated) && !isCovered {
-		gates = offsite.Stopped{}
-		for i := len(gated) - 1; i >= 0 && err == nil && gates.Seats == 0; i-- {
-			gates, err = site.Gates(ctx, gated[i])
-		}
-		isCovered = gates.Seats > 0 && len(gates.Elsewhere) == 0
-	}
+	gates, isCovered, err := s.findQuorum(ctx, site, data, gated)
 	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
 		s.doubt = errNoFence
@@ -78,6 +87,64 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 	if err == nil && (isFenced || len(gated) > 0) {
 		s.site = &site
 	}
+}
+
+// findQuorum reads the gates through which the ledger's validators last signed. Those are the data's own generation's,
+// if that has made a block, and those of the last generation that has any.
+func (s *Stopper) findQuorum(
+	ctx context.Context, site offsite.Site, data comet.End, gated []Generation,
+) (gates offsite.Stopped, isCovered bool, err error) {
+	// A restore that was cut short may have added an order's block, and not yet named the generation that follows it.
+	if data.Height > data.Generation.Height && !data.Reseated {
+		s.quorum = gatesOf{data.Generation, data.Tip.Root}
+		if gates, err = site.Gates(ctx, data.Generation); err != nil || !gates.Covers(data.Tip.Root) {
+			return gates, false, err
+		}
+		isCovered = true
+	}
+	for _, g := range slices.Backward(gated) {
+		if isCovered && generation.Compare(g, data.Generation) <= 0 {
+			break
+		} else if !s.joined.IsZero() && generation.Compare(g, s.joined) >= 0 {
+			continue
+		}
+		sets := []route.TrustRoot{data.Tip.Root}
+		isLater := data.Height > 0 && generation.Compare(g, data.Generation) > 0
+		if isLater || data.Reseated || data.Height == 0 {
+			known, err := knownRoots(s.node)
+			if sets = append(sets, known...); err != nil {
+				return gates, false, err
+			}
+		}
+		found, err := site.Gates(ctx, g)
+		if at := slices.IndexFunc(sets, found.Covers); at >= 0 {
+			s.quorum = gatesOf{g, sets[at]}
+			return found, true, err
+		} else if err != nil {
+			return found, false, err
+		}
+		if matters, err := s.matters(ctx, site, g, found, isLater); matters || err != nil {
+			return found, false, err
+		}
+	}
+	return gates, isCovered, nil
+}
+
+// matters reports whether a generation that has too few gates casts a doubt. One that has none has yet to start, and
+// one that is stopped is over. A faulty node may have made up a later one, or one machine's mistake have begun it.
+func (s *Stopper) matters(
+	ctx context.Context, site offsite.Site, g Generation, found offsite.Stopped, isLater bool,
+) (bool, error) {
+	isHere := len(found.Elsewhere) == 0
+	if found.Seats == 0 || isLater && isHere && !s.unseats {
+		return false, nil
+	}
+	if stop, err := site.StopOf(ctx, g); err != nil || stop != nil && isHere {
+		return false, err
+	} else if isLater {
+		return site.IsAnnounced(ctx, g)
+	}
+	return true, nil
 }
 
 func (s *Stopper) reason() string { return fmt.Sprintf("ferry %s, as %s", s.command, s.node.Name) }
@@ -129,7 +196,7 @@ func (s *Stopper) running(ctx context.Context) ([]Generation, error) {
 	}), err
 }
 
-// checkUnsettled refuses a ledger whose member has signed a settlement, unless the operator takes that back.
+// checkUnsettled refuses a ledger whose member may have signed a settlement, unless the operator takes that back.
 func (s *Stopper) checkUnsettled(ctx context.Context, despite bool) error {
 	if s.site == nil || despite {
 		return nil
@@ -138,9 +205,10 @@ func (s *Stopper) checkUnsettled(ctx context.Context, despite bool) error {
 	if end == nil {
 		return err
 	}
-	return hint.Next(fmt.Errorf("the ledger's member signed a settlement at %s, and the ledger could now execute "+
-		"calls which that has rolled back", time.UnixMilli(end.TimeMs).UTC().Format(time.RFC3339)),
-		"leave it stopped; only if no survivor has applied a settlement, or ever will, add --despite-settlement")
+	return hint.Next(fmt.Errorf("the ledger's member began a settlement at %s; if it was signed, the ledger could "+
+		"now execute calls which that has rolled back", time.UnixMilli(end.TimeMs).UTC().Format(time.RFC3339)),
+		"add --despite-settlement if that `sign` failed, or if no survivor has applied its file or ever will; "+
+			"otherwise leave the ledger stopped")
 }
 
 // announce lets every later recovery stop a generation, and then looks for a settlement that has not.
@@ -189,10 +257,11 @@ func (s *Stopper) stop(ctx context.Context, isSpared func(Generation) bool) (boo
 	}
 	before := len(s.done)
 	gated, err := s.site.Gated(ctx)
-	for _, g := range append(gated, s.left) {
+	for _, g := range append(gated, s.left, cmp.Or(s.quorum.in, s.left)) {
 		if err == nil && !isSpared(g) && !slices.Contains(s.done, g) {
-			_, err = s.site.Stop(ctx, g, s.node.PrivateKey, s.reason())
-			s.done = append(s.done, g)
+			if err = s.stopOne(ctx, g); err == nil {
+				s.done = append(s.done, g)
+			}
 		}
 	}
 	if err != nil {
@@ -202,10 +271,23 @@ func (s *Stopper) stop(ctx context.Context, isSpared func(Generation) bool) (boo
 	return len(s.done) > before, nil
 }
 
+// stopOne believes only what it reads back. It tries again, since validators may have opened their gates meanwhile.
+func (s *Stopper) stopOne(ctx context.Context, g Generation) error {
+	const tries = 3
+	for range tries {
+		gates, err := s.site.Stop(ctx, g, s.node.PrivateKey, s.reason())
+		hasQuorum := s.doubt == nil && g == s.quorum.in || gates.Covers(s.quorum.seats)
+		if err != nil || !hasQuorum || gates.Holds(s.quorum.seats) {
+			return err
+		}
+	}
+	return fmt.Errorf("too few gates of generation %s show the stop that was written to them", g)
+}
+
 // Stopper writes nothing. Its result outlasts the copy, and is nil unless that is the archive.
 func (s *Stored) Stopper(ctx context.Context) *Stopper {
 	if q := s.question; q.archiveRead {
-		return newStopper(ctx, q.asker, "admin settlement sign", q.data)
+		return newStopper(ctx, q.asker, purpose{command: "admin settlement sign", unseats: true}, q.data)
 	}
 	return nil
 }
