@@ -50,7 +50,9 @@ func TestAStreamEndsWithItsAuthority(t *testing.T) {
 			n, authority := withAuthority(t)
 			pay := authority.Issue(named("pay.example.com"))
 			end := openStream(n, client.Config{
-				Certificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pay.Certificate, nil },
+				Certificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+					return &pay.Certificate, nil
+				},
 			})
 			n.Must(withdraw(t, authority.File))
 			wantWithdrawn(t, end())
