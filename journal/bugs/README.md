@@ -27,6 +27,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
 - [any-invalid-completion-refuses-its-call](any-invalid-completion-refuses-its-call.md): Any invalid completion refused its call.
+- [any-page-uploads-with-a-certificate](any-page-uploads-with-a-certificate.md): Any web page could upload with a browser's certificate.
 - [any-warning-stops-the-postgres-connector](any-warning-stops-the-postgres-connector.md): Any warning from PostgreSQL stopped the connector.
 - [app-can-leave-out-its-mempool](app-can-leave-out-its-mempool.md): A Cosmos app could leave out its mempool.
 - [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
@@ -95,6 +96,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
+- [claim-in-capitals-is-the-subject](claim-in-capitals-is-the-subject.md): A claim named `Sub` passed for the subject.
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
@@ -322,6 +324,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [locked-rows-take-every-connection](locked-rows-take-every-connection.md): Locked rows took every connection of the PostgreSQL connector.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
+- [login-outlasts-what-signed-it](login-outlasts-what-signed-it.md): A login outlasted the authority or key that signed it.
 - [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
 - [lone-node-deletes-the-second-copy](lone-node-deletes-the-second-copy.md): A lone node deleted the second copy of its history.
 - [lone-node-serves-false-history](lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
@@ -450,6 +453,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
 - [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An overruled order makes a settlement doubt a whole archive.
 - [overruled-order-hides-another](overruled-order-hides-another.md): An overruled order hid another from a node.
+- [overruled-settlement-voids-the-next](overruled-settlement-voids-the-next.md): Overruling one settlement voided the next.
 - [overruling-deafens-a-node-to-its-member](overruling-deafens-a-node-to-its-member.md): An overruling made a node deaf to all that its member showed.
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
@@ -668,6 +672,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-is-signed-while-new-nodes-run](settlement-is-signed-while-new-nodes-run.md): A settlement was signed for a ledger that ran on new nodes.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
 - [settlement-leaves-withheld-calls-open](settlement-leaves-withheld-calls-open.md): A settlement left withheld calls without an outcome.
+- [settlement-signs-the-survivors-outcome](settlement-signs-the-survivors-outcome.md): A settlement signed an outcome that the survivor had made up.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
@@ -678,6 +683,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
+- [signers-clock-ends-a-deadline](signers-clock-ends-a-deadline.md): One wrong clock let a settlement refund a call that was then executed.
 - [signing-again-drops-committed-deals](signing-again-drops-committed-deals.md): Signing a settlement again dropped its committed deals.
 - [silent-caller-delays-each-first-block](silent-caller-delays-each-first-block.md): A silent caller delayed the first block after each lull.
 - [silent-copy-keeps-pairs-beside-a-benched-one](silent-copy-keeps-pairs-beside-a-benched-one.md): A silent copy kept its pairs beside one that sat out.
@@ -771,6 +777,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-short-outages-are-refused-as-overload](two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
+- [unapplied-settlement-halts-a-ledger](unapplied-settlement-halts-a-ledger.md): A settlement that was never applied let one node halt a ledger.
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
 - [unchecked-seam-stops-live-calls](unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
