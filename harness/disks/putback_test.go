@@ -48,7 +48,7 @@ func TestNothingOfTheHistoryThatAVouchLeftIsEverRead(t *testing.T) {
 		n.Must(errors.Join(os.RemoveAll(dir), os.Rename(dir+".backup", dir)))
 	}
 
-	n.OK("vouch", "port")
+	n.OK("vouch", "port", "--accept-loss")
 	n.Start()
 	n.Eventually("call port/echo bank/echo pay --key genuine", "executed", "index 3")
 	n.Until("the true history has gone as far", func() bool {

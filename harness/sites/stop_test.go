@@ -360,7 +360,7 @@ func TestALedgerThatAMistakenVouchHasStoppedComesBackWhole(t *testing.T) {
 	mistaken := e.machines[3]
 	mistaken.Stop(mistaken.node)
 	e.call()
-	mistaken.OK("vouch", "port", "--old-validators-gone")
+	mistaken.OK("vouch", "port", "--old-validators-gone", "--accept-loss")
 	mistaken.Start()
 	e.expectStopped(e.machines[:3])
 

@@ -198,6 +198,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [failover-with-a-call-in-flight-pays-twice](failover-with-a-call-in-flight-pays-twice.md): A failover with a call in flight paid twice.
 - [failover-writes-outcomes-out-of-order](failover-writes-outcomes-out-of-order.md): After a failover, a pair's outcomes were written out of order.
 - [false-blocks-outlive-a-copy-of-the-state](false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
+- [false-copy-holds-up-a-cold-start](false-copy-holds-up-a-cold-start.md): One validator's false copy in the archive held up a cold start.
 - [false-decision-passes-for-a-parent](false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
 - [false-history-erases-its-witnesses-proof](false-history-erases-its-witnesses-proof.md): A false history erased the proof against it.
@@ -458,6 +459,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [own-buckets-hide-a-rival](own-buckets-hide-a-rival.md): With a bucket for each node, most nodes did not see a rival history.
 - [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
@@ -586,6 +588,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-relay-reaches-nothing](restarted-relay-reaches-nothing.md): A restarted relay reached nothing once every node had moved.
 - [restarts-keep-checkpoints-from-ever-running](restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
 - [restore-as-root-closes-the-data-directory](restore-as-root-closes-the-data-directory.md): A restore as root on a new machine locked the node out.
+- [restore-as-root-locks-the-archive](restore-as-root-locks-the-archive.md): A restore as root left gates that the nodes could not open.
 - [restore-believes-a-kept-off-site-setting](restore-believes-a-kept-off-site-setting.md): A restore believed a kept `off_site` setting.
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
@@ -602,6 +605,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-refuses-a-gap-that-other-nodes-have](restore-refuses-a-gap-that-other-nodes-have.md): `restore` refused data whose gap other nodes could fill.
 - [restore-refuses-read-only-backup](restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
 - [restore-spreads-a-damaged-block](restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
+- [restore-takes-a-lone-copy-unchecked](restore-takes-a-lone-copy-unchecked.md): `restore --accept-loss` took a liar's lone copy without running it.
 - [restore-takes-data-without-its-history](restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
 - [restore-takes-data-without-its-votes](restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
 - [restored-by-the-dba-locks-the-connector-out](restored-by-the-dba-locks-the-connector-out.md): An upgrade by the superuser locked the connector out.
@@ -654,6 +658,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [second-reseat-forgets-the-first](second-reseat-forgets-the-first.md): A second reseat dropped the calls confirmed after the first.
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
+- [second-restore-empties-the-first](second-restore-empties-the-first.md): A second `restore` deleted the first one's copy, and the first reported success.
 - [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
 - [second-settlement-needs-a-guess](second-settlement-needs-a-guess.md): After one settlement, the others needed `--roll-back-rest`.
@@ -733,6 +738,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
+- [stopped-validators-last-copy-spoils-the-bucket](stopped-validators-last-copy-spoils-the-bucket.md): The last copies of stopped validators passed for a second history.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
@@ -809,6 +815,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [vote-loses-its-result](vote-loses-its-result.md): A webhook's vote lost its result.
 - [vote-on-its-way-frees-a-busy-hand](vote-on-its-way-frees-a-busy-hand.md): A call stalls behind one that an earlier vote has decided.
 - [vouch-fails-on-a-ledger-that-is-ahead](vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
+- [vouch-gives-up-what-the-bucket-has](vouch-gives-up-what-the-bucket-has.md): `vouch` gave up saved calls that the bucket had, without a word.
 - [wait-for-an-ack-stalls-a-workers-call](wait-for-an-ack-stalls-a-workers-call.md): A wait for an ack stalled calls that a worker was never offered.
 - [waiting-gateway-exits-when-added](waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
 - [waiting-node-says-that-all-is-archived](waiting-node-says-that-all-is-archived.md): A waiting node reported no unarchived blocks.
