@@ -13,6 +13,8 @@ const (
 	timerAppointment = iota
 	abandonAppointment
 	dealAppointment
+	// laterTimerAppointment is a timer that was set after the clock had leapt.
+	laterTimerAppointment
 )
 
 // appointmentParts gives appointments one part in so many of a block.
@@ -53,7 +55,9 @@ func (b *Block) keepAppointments(ofLimited bool) {
 		if item := b.takeDue(c); item != nil {
 			switch r := codec.NewReader(item); r.Uint() {
 			case timerAppointment:
-				b.fire(c, &timer{r.Uint(), r.Int(), r.Rest()})
+				b.fire(c, &timer{r.Uint(), r.Int(), 0, r.Rest()})
+			case laterTimerAppointment:
+				b.fire(c, &timer{r.Uint(), r.Int(), r.Int(), r.Rest()})
 			case abandonAppointment:
 				b.abandon(r.Uint(), b.pairByID(r.Rest()))
 			case dealAppointment:

@@ -65,12 +65,14 @@ func (v *View) recountRecord(all balances, tag byte, id, value []byte) {
 		all.count(names.Bytes(), "appointments", list.left)
 	case tagAppointment:
 		service := names.Bytes()
-		if all.find(service, "appointments", 1); in.Uint() == timerAppointment {
+		if all.find(service, "appointments", 1); isTimer(in.Uint()) {
 			all.find(service, "timers", 1)
 		}
 	case tagInbox, tagOutbox, tagRemark, tagWaitlisted, tagSegment,
 		tagReady, tagAnswered, tagHeld, tagUnsealed, tagAnswering, tagParked, tagWaitingPair:
 		all.find(id[:len(id)-8], recordsUnder(tag), 1)
+	case tagDocuments:
+		v.recountDocuments(all, id[0], id[1:], value)
 	case tagDeferred, tagPending, tagLongPlace:
 		v.recountLong(all, tag, v.pairByID(id[:len(id)-8]), binary.BigEndian.Uint64(id[len(id)-8:]), in.Uint())
 	}

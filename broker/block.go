@@ -35,6 +35,8 @@ type Env struct {
 	// Clock, if set, is the ledger's clock, which may fall and must be the same on all nodes. Time is then that of
 	// View.BlockTime.
 	Clock time.Time
+	// Doubt must be the same on all nodes too. An engine whose time rests on many machines' clocks may leave it out.
+	Doubt Doubt
 	// Interval is the usual time between blocks, which turns rates into amounts.
 	Interval time.Duration
 	// Finality is how long a block waits before apps and workers are shown it.
@@ -162,6 +164,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptModules()
 	block.adoptPace()
 	block.readClock()
+	block.noteDoubt()
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
@@ -287,6 +290,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 // nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
 	b.workQueued()
+	b.tendDocuments()
 	b.decodings.close()
 	b.dismissUnheard()
 	b.finishEffects()
@@ -336,6 +340,7 @@ func (b *Block) End() Output {
 	} else if b.store.Get(agendaKey) != nil {
 		b.store.Delete(agendaKey)
 	}
+	out.Due = out.Due || b.documentsDue()
 
 	b.events.Notices = b.tokens.AppendTo(b.events.Notices)
 	b.events.Notices = b.longs.AppendTo(b.events.Notices, b.events.Verdicts)

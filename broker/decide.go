@@ -163,6 +163,10 @@ func (b *Block) execute(
 			unfit = true
 			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, size, limit)
 		}
+		if err == nil && h.wouldDropAttachments() {
+			unfit = true
+			return errors.New(codeInvalidRequest)
+		}
 		if err == nil && h.wouldStrand(call) {
 			unfit = true
 			return errors.New(codeMissingHandler)

@@ -367,6 +367,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			b.takeLegsEnd(message)
 			message.reason = contract.Pending
 		}
+		if call.attached {
+			b.noteAnswered(p, message.index)
+		}
 		b.wantForResult(message)
 		b.wakeWaitlist(r)
 		for _, window := range windows {

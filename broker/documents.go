@@ -5,11 +5,24 @@ import (
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // The bytes of documents are in a store that only gateways reach. The state says which a service has, which calls use
 // them, and which are erased, so that a call and an erasure cannot both succeed (A1 to A5). See journal/documents.md.
+//
+// Each stage of a document's life has one record, which says what it costs and when it ends:
+//
+//	stage     record             counts against          ends
+//	named     a use, or a line   nothing                 when it is admitted, or with its call
+//	admitted  a want             its sender's quota      when it arrives, with its call, or with its pin
+//	held      a copy             its sender's quota      by an erasure, or its service's period
+//	in use    a use              -                       with its call
+//	lent      a loan and a pin   -                       at the caller's release, or with its pin
+//	erased    the log            nothing                 never
+//
+// Only a document that its sender has shown is in use. See journal/documents-account.md.
 
 // A record under tagDocuments has one of these as its second byte.
 const (
@@ -24,6 +37,17 @@ const (
 	wantPageRecord = 'p' // page: which of its numbers are wants
 	awaitingRecord = 'a' // pair: its calls that lack a document
 	chargeRecord   = 't' // peer: what counts against its quota
+	sentRecord     = 'n' // peer, [callee]: the documents of calls that have no receipt
+	lookRecord     = 'k' // service: the clock and the lived time when its rests were last looked at
+	lineRecord     = 'L' // kind, name: the ends of a line
+	linkRecord     = 'K' // kind, name, place: one of its items
+)
+
+// The kinds of line.
+const (
+	restsKind   = 'r' // service: its copies that are at rest
+	waitingKind = 'w' // peer: its results' wants that are not admitted
+	pinsKind    = 'p'
 )
 
 func documentKey(record byte, owner []byte) []byte {
@@ -36,6 +60,8 @@ func numberedDocumentKey(record byte, owner []byte, number uint64) []byte {
 
 func (s *settings) hasDocuments() bool { return s.versions.Rules >= document.Rules }
 
+func (s *settings) guardsDocuments() bool { return s.versions.Rules >= registry.GuardedRules }
+
 // book is the ledger's own record.
 type book struct {
 	// inUse says that some service is enrolled, or has been sent a document.
@@ -44,13 +70,19 @@ type book struct {
 	wants, firstPage, erasures uint64
 	// awaiting counts the pairs with a call that lacks a document.
 	awaiting uint64
+	// review is one more than the page of wants that is to be reviewed next, or zero.
+	review uint64
+	rounds []round
 }
 
 func (s *state) book() *book {
 	if s.documents == nil {
 		if s.documents = new(book); s.settings.hasDocuments() {
 			r := codec.NewReader(s.reader.Get(documentKey(bookRecord, nil)))
-			*s.documents = book{r.Len() > 0, r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+			*s.documents = book{r.Len() > 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), nil}
+			for r.Len() > 0 {
+				s.documents.rounds = append(s.documents.rounds, readRound(&r))
+			}
 		}
 	}
 	return s.documents
@@ -59,7 +91,14 @@ func (s *state) book() *book {
 func (b *Block) editBook(edit func(*book)) {
 	k := b.book()
 	edit(k)
-	b.store.Set(documentKey(bookRecord, nil), codec.AppendUints(nil, k.wants, k.firstPage, k.erasures, k.awaiting))
+	out := codec.AppendUints(nil, k.wants, k.firstPage, k.erasures, k.awaiting)
+	if k.review > 0 || len(k.rounds) > 0 {
+		out = codec.AppendUints(out, k.review)
+	}
+	for _, r := range k.rounds {
+		out = r.append(out)
+	}
+	b.store.Set(documentKey(bookRecord, nil), out)
 }
 
 // tellGateways has the block's one notice made.
@@ -70,7 +109,7 @@ func (b *Block) tellGateways() {
 	}
 }
 
-// shelf is the record of a service that has had documents. Its rests are in the order of their times.
+// shelf is the record of a service that has had documents. It bounds the queue of rests of rules 7.
 type shelf struct{ head, tail uint64 }
 
 func (s *state) shelf(service string) (_ shelf, enrolled bool) {
@@ -113,7 +152,7 @@ type copyOf struct {
 	size uint64
 	// calls counts the open ones that have it, and wants its transfers from peers.
 	calls, wants uint64
-	// loans counts the results whose callers have yet to fetch it. They keep it from erasure until lentUntilMs.
+	// loans counts the unreleased ones of rules 7. They keep it from erasure until lentUntilMs.
 	loans       uint64
 	lentUntilMs int64
 	// restsMs is when its last call ended.
@@ -122,6 +161,17 @@ type copyOf struct {
 	sender string
 	// erasure is a number in the log, or zero.
 	erasure uint64
+	keeping
+}
+
+// keeping is the part of a copy's record that rules 7 lack.
+type keeping struct {
+	// lent and named count its pins of those kinds, and place is that in its service's line.
+	lent, named, place uint64
+	// overdue says that its period has ended, and only its pins keep it. A peer's word then gives it no more.
+	overdue bool
+	// arrivedMs is the block time at which it came from its sender.
+	arrivedMs int64
 }
 
 func copyKey(service string, id document.ID) []byte {
@@ -134,12 +184,26 @@ func (s *state) copyOf(service string, id document.ID) copyOf {
 		return copyOf{service: service, id: id}
 	}
 	r := codec.NewReader(stored)
-	c := copyOf{service, id, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Int(), r.Text(), r.Uint()}
+	c := copyOf{service, id, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Int(), r.Text(), r.Uint(), keeping{}}
+	if r.Len() > 0 {
+		c.keeping = keeping{r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Int()}
+	}
 	mustDecode("document", r.Done())
 	return c
 }
 
 func (c *copyOf) held() bool { return c.size > 0 && c.erasure == 0 }
+
+func (c *copyOf) cameFrom(peer string) bool { return c.held() && c.sender == peer }
+
+// needs is the room that a peer's transfer of the document takes. That is none only if the peer has been charged for
+// the copy, so no peer learns what others have sent.
+func (c *copyOf) needs(peer string, size uint64) uint64 {
+	if c.cameFrom(peer) && c.size == size {
+		return 0
+	}
+	return size
+}
 
 func (b *Block) editCopy(service string, id document.ID, edit func(*copyOf)) {
 	if !b.book().inUse {
@@ -150,47 +214,24 @@ func (b *Block) editCopy(service string, id document.ID, edit func(*copyOf)) {
 	if edit(&c); c.held() {
 		b.enrolService(service)
 	}
+	b.placeCopy(&c)
 	key := copyKey(service, id)
 	if c == (copyOf{service: service, id: id}) {
 		b.store.Delete(key) // It was wanted, and never came.
 		return
 	}
 	out := codec.AppendUints(nil, c.size, c.calls, c.wants, c.loans, uint64(c.lentUntilMs), uint64(c.restsMs))
-	b.store.Set(key, codec.AppendUints(codec.AppendBytes(out, c.sender), c.erasure))
-}
-
-// rest begins a copy's period, unless a call has it. Each rest is queued, so that a period that is set later covers it.
-func (b *Block) rest(c *copyOf) {
-	if c.calls > 0 || !c.held() || c.restsMs == b.clockMs {
-		return
+	if out = codec.AppendUints(codec.AppendBytes(out, c.sender), c.erasure); c.keeping != (keeping{}) {
+		out = codec.AppendBool(codec.AppendUints(out, c.lent, c.named, c.place), c.overdue)
+		out = codec.AppendUints(out, uint64(c.arrivedMs))
 	}
-	s, _ := b.shelf(c.service)
-	c.restsMs = b.clockMs
-	b.store.Set(restKey(c.service, s.tail), append(codec.AppendUints(nil, uint64(c.restsMs)), c.id[:]...))
-	b.setShelf(c.service, shelf{s.head, s.tail + 1})
-}
-
-func restKey(service string, position uint64) []byte {
-	return numberedDocumentKey(restRecord, codec.AppendBytes(nil, service), position)
-}
-
-// firstRest returns the service's oldest rest if that has lasted its period at some time.
-func (s *state) firstRest(service string, nowMs int64) (id document.ID, sinceMs int64, over bool) {
-	keepMs := s.settings.KeepDocumentsMs[service]
-	queue, _ := s.shelf(service)
-	if keepMs == 0 || queue.head == queue.tail {
-		return id, 0, false
-	}
-	r := codec.NewReader(s.reader.Get(restKey(service, queue.head)))
-	sinceMs, id = r.Int(), r.Hash()
-	mustDecode("document's rest", r.Done())
-	return id, sinceMs, sinceMs+keepMs <= nowMs
+	b.store.Set(key, out)
 }
 
 // lendingMs is how long a caller that does not fetch a result's document can keep it from erasure.
 var lendingMs = limit.Timeout.Milliseconds()
 
-func (c *copyOf) isLent(nowMs int64) bool { return c.loans > 0 && nowMs < c.lentUntilMs }
+func (c *copyOf) hasOldLoan(nowMs int64) bool { return c.loans > 0 && nowMs < c.lentUntilMs }
 
 // takeDocument runs an operation of that kind.
 func (b *Block) takeDocument(op *txn.Op) event.Result {
@@ -199,8 +240,10 @@ func (b *Block) takeDocument(op *txn.Op) event.Result {
 	}
 	switch op.Action {
 	case txn.Erase, txn.Sweep:
+		b.lapsePins()
 		return b.takeErasure(op)
 	case txn.Expire:
+		b.lapsePins()
 		b.expire(op.Service)
 	case txn.Enrol:
 		b.enrolService(op.Service)

@@ -2,8 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -13,7 +11,6 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // These codes explain a call that has failed, or a hold. See codes.go.
@@ -23,11 +20,13 @@ const (
 	codeNoStore       = "no_store"
 	codeErased        = "document_erased"
 	codeNoDocument    = "no_document"
+	// codeNoRoom goes with the hold of a call whose documents wait for others of its peer's.
+	codeNoRoom = "no_room"
 	// codeHasAttachments goes with the hold of a call that only some workers are offered.
 	codeHasAttachments = "has_attachments"
 )
 
-// use is one ledger's record of an open call's documents. Each of refs is kept from erasure.
+// use is one ledger's record of an open call's documents.
 type use struct {
 	refs document.Refs
 	// A source has the secret of its loans, and the documents of a result that has come.
@@ -36,6 +35,21 @@ type use struct {
 	// A destination has the wants that are not met, and why it will fail the call, if it will.
 	wants   []uint64
 	failure string
+
+	// guarded says that of the peer's documents only those are in use which it has shown. Under rules 7 all of a call's
+	// were, and none of a result's.
+	guarded bool
+	shown   document.Refs
+	// unasked says that a destination has made no wants yet, and counted that a source has the call among its sent.
+	unasked, counted bool
+}
+
+// inUse returns the documents that the call keeps from erasure.
+func (u *use) inUse(p *pair) document.Refs {
+	if p.source || !u.guarded {
+		return slices.Concat(u.refs, u.shown)
+	}
+	return u.shown
 }
 
 func useKey(p *pair, index uint64) []byte { return numberedDocumentKey(useRecord, p.id, index) }
@@ -52,27 +66,47 @@ func (s *state) use(p *pair, index uint64) (u use, found bool) {
 	copy(u.secret[:], r.Take(uint64(len(u.secret))))
 	u.refs, u.ofResult, u.failure = document.ReadRefs(&r), document.ReadRefs(&r), r.Text()
 	for r.Len() > 0 {
-		u.wants = append(u.wants, r.Uint())
+		if number := r.Uint(); number != noWant {
+			u.wants = append(u.wants, number)
+		} else {
+			u.guarded, u.unasked, u.counted, u.shown = r.Bool(), r.Bool(), r.Bool(), document.ReadRefs(&r)
+		}
 	}
 	mustDecode("call's documents", r.Done())
 	return u, true
 }
 
+// noWant comes before the part of a use that rules 7 lack.
+const noWant = 0
+
 func (b *Block) setUse(p *pair, index uint64, u *use) {
 	out := codec.AppendBytes(u.ofResult.Append(u.refs.Append(slices.Clone(u.secret[:]))), u.failure)
-	b.store.Set(useKey(p, index), codec.AppendUints(out, u.wants...))
+	if out = codec.AppendUints(out, u.wants...); u.guarded || u.counted {
+		out = codec.AppendBool(codec.AppendBool(codec.AppendUints(out, noWant), u.guarded), u.unasked)
+		out = u.shown.Append(codec.AppendBool(out, u.counted))
+	}
+	b.store.Set(useKey(p, index), out)
 }
 
-// endUse lets go of the call's documents, and leaves the record to its caller.
-func (b *Block) endUse(p *pair, index uint64, u *use) {
+func (b *Block) endWants(p *pair, index uint64, u *use) {
 	for _, number := range u.wants {
 		w, _ := b.want(number)
 		b.dropWant(&w)
 	}
-	if len(u.wants) > 0 {
+	if len(u.wants) > 0 || u.unasked {
 		b.setAwaiting(p, index, false)
 	}
-	for _, ref := range u.refs {
+	if u.unasked {
+		b.findUnasked(p, index)
+	}
+}
+
+// endUse lets go of the call's documents, and leaves the record to its caller.
+func (b *Block) endUse(p *pair, index uint64, u *use) {
+	if b.endWants(p, index, u); u.counted {
+		b.countSent(p, -len(u.refs)) // A deal can end before a leg has its receipt.
+	}
+	for _, ref := range u.inUse(p) {
 		if p.source {
 			b.store.Delete(loanKey(u.secret.Ticket(ref.ID)))
 		}
@@ -91,67 +125,6 @@ func (b *Block) closeUse(p *pair, index uint64) use {
 		b.store.Delete(useKey(p, index))
 	}
 	return u
-}
-
-// parcelBytes is what some documents add to their message.
-func parcelBytes(refs document.Refs) uint64 {
-	return route.ParcelBytes((&document.Parcel{Refs: refs}).Encode())
-}
-
-// refuseAttaching returns the refusal of a service's documents for a peer, if there is one. A size of zero is a
-// gateway's word that the store lacks the document (A2).
-func (b *Block) refuseAttaching(service string, r *peerRoutes, refs document.Refs) (refusal event.Result) {
-	for _, ref := range refs {
-		if b.copyOf(service, ref.ID).erasure > 0 {
-			return refuse(event.Erased, "document %s is erased: upload it again", ref.ID)
-		} else if ref.Size == 0 {
-			return refuse(event.NotFound, "service %s has no document %s: upload it first", service, ref.ID)
-		}
-	}
-	if len(refs) > 0 && !b.knows(r, route.ReadsDocuments) {
-		return b.refuseStranger(r, "documents", document.Rules)
-	}
-	return refusal
-}
-
-// refuseResult is refuseAttaching for a result.
-func (b *Block) refuseResult(p *pair, result []byte, refs document.Refs) event.Result {
-	size, most := uint64(len(result))+parcelBytes(refs), p.routes.peer.Send.PayloadBytes
-	if size > most {
-		return refuse(event.TooLarge, "the result and its list of attachments are %d bytes, and %s takes %d at most",
-			size, p.routes.peer.Name, most)
-	}
-	return b.refuseAttaching(p.name.To, p.routes, refs)
-}
-
-// lendForCall completes the message of a call that is being saved.
-func (b *Block) lendForCall(s *send) {
-	parcel := b.lend(s.pair, s.message.Index, s.attachments)
-	s.message.Parcel = parcel.Encode()
-	b.setUse(s.pair, s.message.Index, &use{refs: parcel.Refs, secret: parcel.Secret})
-}
-
-// lendForResult returns the parcel of a receipt or an ending.
-func (b *Block) lendForResult(p *pair, index uint64, refs document.Refs) []byte {
-	if refs == nil {
-		return nil
-	}
-	parcel := b.lend(p, index, refs)
-	return parcel.Encode()
-}
-
-// wantForResult takes the documents of the verdict that will be a call's outcome, which does not wait for them (A4).
-func (b *Block) wantForResult(message *arrival) {
-	if message.parcel == nil || message.reason != contract.Executed {
-		return
-	}
-	parcel, _ := document.DecodeParcel(message.parcel)
-	for _, ref := range parcel.Refs {
-		b.addWant(message.pair, message.index, ref, parcel.Secret)
-	}
-	u, _ := b.use(message.pair, message.index)
-	u.ofResult = parcel.Refs
-	b.setUse(message.pair, message.index, &u)
 }
 
 // outcomeDocuments returns those of a call that is being applied, or of each of its legs, and those of its result.
@@ -178,58 +151,140 @@ func (b *Block) closeOutcomeDocuments(p *pair, index uint64, d *event.Deal) {
 	}
 }
 
-// wantForCall has a call's documents fetched as it arrives, whatever is before it on its pair (A3).
+// wantForCall has a call's documents fetched as it arrives, whatever is before it on its pair. If they cannot be, the
+// call is left unasked, as those behind it then are, and nothing is held against it before its turn (A3).
 func (b *Block) wantForCall(message *arrival) {
 	p := message.pair
 	parcel, _ := document.DecodeParcel(message.parcel)
+	if !b.settings.guardsDocuments() {
+		b.wantOrDoom(p, message.index, &parcel)
+		return
+	}
+	if !b.book().inUse {
+		b.editBook(func(k *book) { k.inUse = true })
+	}
+	u := use{refs: parcel.Refs, secret: parcel.Secret, guarded: true, unasked: true}
+	if service := b.service(p.name.To); service != nil && service.admits(p) {
+		u.shown = b.useShownBefore(p, u.refs)
+	}
+	b.setUse(p, message.index, &u)
+	if _, _, behind := b.firstUnasked(p); !behind {
+		b.setAwaiting(p, message.index, true)
+		b.askInOrder(p)
+	}
+}
+
+// useShownBefore puts in use, and returns, the documents whose copies came from the peer that now names them.
+func (b *Block) useShownBefore(p *pair, refs document.Refs) (shown document.Refs) {
+	for _, ref := range refs {
+		t := transferOn(p, ref, document.Secret{}, p.source)
+		if c := b.copyOf(t.service, t.ID); c.cameFrom(t.peer) && c.size == ref.Size {
+			b.editCopy(t.service, t.ID, func(c *copyOf) { c.calls++ })
+			shown = append(shown, ref)
+		}
+	}
+	return shown
+}
+
+// wantOrDoom is wantForCall under rules 7.
+func (b *Block) wantOrDoom(p *pair, index uint64, parcel *document.Parcel) {
 	u := use{failure: b.whyUnwanted(p, parcel.Refs)}
 	if u.failure != "" {
 		b.editBook(func(k *book) { k.inUse = true })
 	} else {
 		u.refs = parcel.Refs
-		b.setAwaiting(p, message.index, true)
+		b.setAwaiting(p, index, true)
 	}
 	for _, ref := range u.refs {
 		b.editCopy(p.name.To, ref.ID, func(c *copyOf) { c.calls++ })
-		u.wants = append(u.wants, b.addWant(p, message.index, ref, parcel.Secret))
+		u.wants = append(u.wants, b.wantOfCall(p, index, ref, parcel.Secret))
 	}
-	b.setUse(p, message.index, &u)
+	b.setUse(p, index, &u)
 }
+
+func (b *Block) wantOfCall(p *pair, index uint64, ref document.Ref, secret document.Secret) (number uint64) {
+	w := b.newWant(p, index, ref, secret)
+	b.admitWant(&w)
+	return w.number
+}
+
+// firstUnasked returns the only such call that is among a pair's awaiting ones.
+func (s *state) firstUnasked(p *pair) (index uint64, u use, found bool) {
+	if indices := s.awaiting(p); len(indices) > 0 {
+		index = indices[len(indices)-1]
+		u, _ = s.use(p, index)
+	}
+	return index, u, u.unasked
+}
+
+// findUnasked follows the end of the first one, whether that is asked for or decided.
+func (b *Block) findUnasked(p *pair, after uint64) {
+	for index := after + 1; index <= p.received; index++ {
+		if u, _ := b.use(p, index); u.unasked {
+			b.setAwaiting(p, index, true)
+			return
+		}
+	}
+}
+
+// askInOrder has the documents of a pair's unasked calls fetched, up to one for which they cannot be.
+func (b *Block) askInOrder(p *pair) {
+	for {
+		index, u, found := b.firstUnasked(p)
+		if !found || b.whyUnwanted(p, u.refs) != "" {
+			return
+		}
+		for _, ref := range u.refs {
+			u.wants = append(u.wants, b.wantOfCall(p, index, ref, u.secret))
+		}
+		u.unasked = false
+		b.setUse(p, index, &u)
+		b.findUnasked(p, index)
+	}
+}
+
+func (s *service) readsAttachments() bool { return s.isWorker() || s.handlers.ReadsAttachments }
 
 func (b *Block) whyUnwanted(p *pair, refs document.Refs) (code string) {
 	service, peer := b.service(p.name.To), p.routes.peer.Name
-	if service == nil || !service.admits(p) || !service.isWorker() && !service.handlers.ReadsAttachments {
+	if service == nil || !service.admits(p) || !service.readsAttachments() {
 		return codeNoAttachments
 	}
-	charged := b.charge(peer)
+	guarded, needs := b.settings.guardsDocuments(), uint64(0)
 	for _, ref := range refs {
-		if b.copyOf(p.name.To, ref.ID).erasure > 0 {
+		switch c := b.copyOf(p.name.To, ref.ID); {
+		case c.erasure > 0:
 			return codeErased
+		case guarded:
+			needs += c.needs(peer, ref.Size)
+		default:
+			needs += ref.Size
 		}
-		charged.bytes, charged.wants = charged.bytes+ref.Size, charged.wants+1
 	}
-	if charged.bytes > b.settings.DocumentQuota(peer) || charged.wants > limit.PeerWants {
+	charged, quota := b.charge(peer), b.settings.DocumentQuota(peer)
+	switch {
+	case charged.wants+uint64(len(refs)) <= limit.PeerWants && (needs == 0 || charged.bytes+needs <= quota):
+		return ""
+	case !guarded || needs > 0 && charged.bytes-charged.coming+needs > quota:
 		return codeOverQuota
 	}
-	return ""
-}
-
-func (b *Block) noteArrived(p *pair, w *want) {
-	u, _ := b.use(p, w.index)
-	if u.wants = slices.DeleteFunc(u.wants, func(number uint64) bool { return number == w.number }); len(u.wants) == 0 {
-		b.setAwaiting(p, w.index, false)
-	}
-	b.setUse(p, w.index, &u)
+	return codeNoRoom
 }
 
 // giveUpDocuments has a call fail at its turn.
 func (b *Block) giveUpDocuments(p *pair, index uint64, code string) {
 	u, _ := b.use(p, index)
-	b.endUse(p, index, &u)
-	b.setUse(p, index, &use{failure: code})
+	if u.guarded {
+		b.endWants(p, index, &u)
+		u.wants, u.failure = nil, code
+	} else {
+		b.endUse(p, index, &u)
+		u = use{failure: code}
+	}
+	b.setUse(p, index, &u)
 }
 
-// awaiting returns the indices of a pair's calls that lack a document, in order.
+// awaiting returns the indices of a pair's calls that lack a document, in order, up to the first that is unasked.
 func (s *state) awaiting(p *pair) (indices []uint64) {
 	if s.book().awaiting > 0 {
 		for r := codec.NewReader(s.reader.Get(documentKey(awaitingRecord, p.id))); r.Len() > 0; {
@@ -267,10 +322,25 @@ func (s *state) offerable(p *pair) uint64 {
 // ruleOnDocuments is the part of R3 for a call that has some. It reports whether they keep the call from its service.
 func (b *Block) ruleOnDocuments(p *pair, index uint64) (_ ruling, stops bool) {
 	u, _ := b.use(p, index)
+	switch {
+	case b.settings.guardsDocuments() && !b.service(p.name.To).readsAttachments():
+		u.failure, u.wants = codeNoAttachments, nil
+	case !u.unasked:
+	default:
+		if u.failure = b.whyUnwanted(p, u.refs); u.failure == codeNoRoom {
+			return ruling{hold: ferryv1.Hold_HOLD_DOCUMENT, result: []byte(u.refs[0].ID.String() + ": " + u.failure)}, true
+		} else if u.failure == "" {
+			b.askInOrder(p)
+			u, _ = b.use(p, index)
+		}
+	}
 	if len(u.wants) == 0 {
 		return ruling{reason: contract.Failed, result: []byte(u.failure)}, u.failure != ""
 	}
 	w, _ := b.want(u.wants[0])
+	if w.guarded && b.copyOf(w.service, w.ID).erasure > 0 {
+		return ruling{reason: contract.Failed, result: []byte(codeErased)}, true
+	}
 	detail := w.ID.String()
 	if w.trouble != "" {
 		detail += ": " + w.trouble
@@ -286,85 +356,18 @@ func awaitVote(call *route.Message) ruling {
 	return ruling{hold: ferryv1.Hold_HOLD_WORKER}
 }
 
-// ruleOnAttachedVote is for a vote that accepts its call.
-func (b *Block) ruleOnAttachedVote(p *pair, m *remark) ruling {
-	switch refusal := b.refuseResult(p, m.result, m.attachments); {
-	case refusal.RetryAfter > 0: // The caller's ledger is being asked what it reads.
-		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
-	case refusal.Code == event.TooLarge:
-		return ruling{reason: contract.Failed, result: []byte(codeResultTooLarge)}
-	case refusal.Code.Refusal():
-		return ruling{reason: contract.Failed, result: []byte(sendError(refusal).Error())}
-	}
-	return ruling{result: m.result, attachments: m.attachments}
-}
-
-// verdictDocuments returns those that a call's first verdict shows, and lets go of them unless the call is pending.
+// verdictDocuments returns those that a call's first verdict shows, and lets go of them unless the call is pending. The
+// service is told of each that has come, since it may have to erase that.
 func (b *Block) verdictDocuments(p *pair, index uint64, reason contract.Reason) document.Refs {
 	u, _ := b.use(p, index)
 	if reason != contract.Pending {
 		b.closeUse(p, index)
 	}
-	if len(u.wants) > 0 {
+	switch {
+	case u.guarded && u.shown != nil:
+		return slices.DeleteFunc(u.refs, func(ref document.Ref) bool { return !u.shown.Has(ref.ID) })
+	case u.guarded || len(u.wants) > 0:
 		return nil
 	}
 	return u.refs
-}
-
-// refsOf returns a handler's attachments with their sizes.
-func (h *handlerContext) refsOf(attachments []contract.Attachment) (refs document.Refs, err error) {
-	if len(attachments) == 0 {
-		return nil, nil
-	} else if !h.block.settings.hasDocuments() {
-		return nil, errors.New(codeUnsupported)
-	}
-	if refs, err = document.ParseRefs(attachments, func(a contract.Attachment) string { return a.ID }); err != nil {
-		return nil, errors.New(codeInvalidRequest)
-	}
-	h.inBrokerDo(func() {
-		for i := range refs {
-			c := h.block.copyOf(h.service, refs[i].ID)
-			if refs[i].Size = c.size; c.size == 0 && c.erasure == 0 && c.wants > 0 {
-				err = fmt.Errorf("%w: %s", contract.ErrNotReady, codeNoDocument)
-			}
-		}
-	})
-	return refs, err
-}
-
-// attachTo gives a handler's Send the attachments of its request.
-func (h *handlerContext) attachTo(op *txn.Op, request *contract.Request) error {
-	if len(request.Legs) == 0 {
-		refs, err := h.refsOf(request.Attachments)
-		op.Attachments = document.ListsOf(refs)
-		return err
-	} else if len(request.Attachments) > 0 {
-		return errors.New(codeInvalidRequest)
-	}
-	lists := make([]document.Refs, len(request.Legs))
-	for i, leg := range request.Legs {
-		var err error
-		if lists[i], err = h.refsOf(leg.Attachments); err != nil {
-			return err
-		}
-	}
-	op.Attachments = document.ListsOf(lists...)
-	return nil
-}
-
-func (h *handlerContext) Attach(attachments ...contract.Attachment) error {
-	if h.isAside() || !h.queued || h.running != "Execute" {
-		return errors.New(codeInvalidRequest)
-	}
-	refs, err := h.refsOf(append(h.attachments.Attachments(), attachments...))
-	if err != nil {
-		return err
-	}
-	var refusal event.Result
-	h.inBrokerDo(func() { refusal = h.block.refuseResult(h.stepping, nil, refs) })
-	if refusal.Code.Refusal() {
-		return sendError(refusal)
-	}
-	h.attachments = refs
-	return nil
 }

@@ -14,9 +14,6 @@ import (
 // No token has these names.
 const byPeriod, bySweep = "~period", "~sweep"
 
-// expiriesAtOnce bounds the rests that one operation looks at.
-const expiriesAtOnce = 64
-
 func (b *Block) takeErasure(op *txn.Op) event.Result {
 	c := b.copyOf(op.Service, document.ID(op.Body))
 	by, _ := splitOrigin(b.origin)
@@ -27,7 +24,7 @@ func (b *Block) takeErasure(op *txn.Op) event.Result {
 		return refuse(event.TooLate, "a call has had the document")
 	case c.calls > 0:
 		return refuse(event.InUse, "a call that has the document is open: erase it once that has ended")
-	case c.isLent(b.clockMs):
+	case c.lent > 0 || c.hasOldLoan(b.keepingMs()):
 		return refuse(event.InUse, "the document went with a result, and the caller has yet to fetch it: erase it "+
 			"then, or 7 days after that result")
 	case op.Action == txn.Sweep && c.wants > 0:
@@ -49,26 +46,10 @@ func (b *Block) erase(erased *copyOf, by string) {
 		entry := codec.AppendUints(append(codec.AppendBytes(nil, c.service), c.id[:]...), b.env.Height, uint64(b.nowMs))
 		b.store.Set(numberedDocumentKey(erasureRecord, nil, c.erasure), append(entry, by...))
 	})
-	b.tellGateways()
-}
-
-func (b *Block) expire(service string) {
-	for range expiriesAtOnce {
-		id, sinceMs, over := b.firstRest(service, b.clockMs)
-		if !over {
-			return
-		}
-		s, _ := b.shelf(service)
-		b.store.Delete(restKey(service, s.head))
-		b.setShelf(service, shelf{s.head + 1, s.tail})
-		switch c := b.copyOf(service, id); {
-		case !c.held() || c.calls > 0 || c.restsMs != sinceMs: // A later call has a rest of its own.
-		case c.isLent(b.clockMs):
-			b.editCopy(service, id, b.rest)
-		default:
-			b.erase(&c, byPeriod)
-		}
+	if erased.wants > 0 {
+		b.stirLines()
 	}
+	b.tellGateways()
 }
 
 // erasure returns nil for the number zero.

@@ -31,8 +31,16 @@ type offices struct {
 }
 
 func newOffices(t *testing.T, atCustoms map[string]contract.Contract) offices {
-	all := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "port"},
-		brokertest.Spec{Name: "customs", Services: atCustoms}, brokertest.Spec{Name: "bank"})
+	return newOfficesUnder(t, 0, nil, atCustoms)
+}
+
+func newOfficesUnder(t *testing.T, rules uint32, atPort, atCustoms map[string]contract.Contract) offices {
+	return founded(t, brokertest.Spec{Name: "port", Services: atPort, Rules: rules},
+		brokertest.Spec{Name: "customs", Services: atCustoms, Rules: rules})
+}
+
+func founded(t *testing.T, port, customs brokertest.Spec) offices {
+	all := brokertest.New(t, brokertest.Terms(), port, customs, brokertest.Spec{Name: "bank"})
 	o := offices{t, all, all[0], all[1]}
 	for i, l := range all {
 		l.Attaches, l.Env.Proposal.Seed[0] = true, byte(i+1)
@@ -50,6 +58,19 @@ func (o offices) exchange() {
 				func(other *brokertest.Ledger) bool { return other == l })...)
 		}
 	}
+}
+
+// raise has a ledger take the newest rules in its next block.
+func raise(l *brokertest.Ledger) brokertest.Block {
+	change := registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}}
+	return l.Step(l.Sign("admin", txn.Op{Kind: txn.Admin, Body: change.Encode()}))
+}
+
+func (o offices) upgrade() {
+	for _, l := range o.all {
+		raise(l)
+	}
+	o.exchange()
 }
 
 func (o offices) bring(l *brokertest.Ledger) {
@@ -140,8 +161,10 @@ func TestA3ACallWhoseDocumentNeverComesIsRolledBackAndFreesIt(t *testing.T) {
 	o := newOffices(t, nil)
 	late := attaching("late", "customs/echo", bill)
 	late.Timeout = 20 * time.Second
+	late.Attachments = document.Lists{{bill, brokertest.Document("an annex")}}
 	o.port.Do(late, attaching("cancelled", "customs/echo", scan))
 	o.exchange()
+	o.customs.Do(o.customs.Arrivals()[0])
 	o.expect(o.port, onDocument(txn.Erase, broker.Echo, bill), event.InUse)
 	o.expect(o.customs, onDocument(txn.Erase, broker.Echo, bill), event.InUse)
 	o.expect(o.port, txn.Op{Kind: txn.Cancel, Service: broker.Echo, Key: "cancelled"}, event.Done)

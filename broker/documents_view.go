@@ -27,7 +27,7 @@ func (v *View) Documents(asked *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsR
 		answer.Held, answer.Wanted, answer.Erasure = c.held(), c.wants > 0, v.erasure(c.erasure)
 	}
 	if len(asked.Ticket) > 0 {
-		if t, found := v.loan(document.Ticket(asked.Ticket)); found && v.copyOf(t.service, t.ID).erasure == 0 {
+		if t, _, found := v.loan(document.Ticket(asked.Ticket)); found && v.copyOf(t.service, t.ID).erasure == 0 {
 			answer.Loan = t.status()
 		}
 	}
@@ -43,10 +43,13 @@ func (v *View) Documents(asked *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsR
 	}
 	if asked.ExpiredByUnixMs > 0 {
 		for _, service := range slices.Sorted(maps.Keys(v.settings.KeepDocumentsMs)) {
-			if _, _, over := v.firstRest(service, asked.ExpiredByUnixMs); over {
+			if v.awaitsExpiry(service, asked.ExpiredByUnixMs) {
 				answer.Expired = append(answer.Expired, service)
 			}
 		}
+	}
+	if asked.Transferring {
+		answer.Transferring = v.transferring()
 	}
 	return answer, nil
 }
@@ -58,7 +61,7 @@ func (t *transfer) status() *ledgerv1.Transfer {
 func (v *View) wantStatus(w *want) *ledgerv1.Transfer {
 	status := w.status()
 	status.Number, status.Trouble = w.number, w.trouble
-	status.OverQuota = w.ofResult && v.charge(w.peer).bytes > v.settings.DocumentQuota(w.peer)
+	status.OverQuota = w.ofResult && !w.guarded && v.charge(w.peer).bytes > v.settings.DocumentQuota(w.peer)
 	return status
 }
 
@@ -88,9 +91,43 @@ func (v *View) documentTroubles() map[string]string {
 	}
 	for _, status := range page.Wants {
 		if w, _ := v.want(status.Number); w.ofResult && w.trouble != "" && troubles[w.service] == "" {
-			troubles[w.service] = fmt.Sprintf("document %s, of the result of call %d to %s/%s, has not arrived: %s\n",
-				w.ID, w.index, w.peer, w.name.To, w.trouble)
+			troubles[w.service] = w.describe(w.trouble)
+		}
+	}
+	for _, r := range v.book().rounds {
+		waiting := waitingLine(r.peer)
+		room, _ := v.roomForResults(r.peer)
+		first, _ := v.link(waiting, v.ends(waiting).first)
+		// Room that documents on their way have is no trouble, unless they have one.
+		if w := decodeWant(0, first.item); w.Size > room+v.charge(r.peer).coming && troubles[w.service] == "" {
+			troubles[w.service] = w.describe("its sender's quota is used up: raise that, or erase some of its documents")
 		}
 	}
 	return troubles
+}
+
+func (w *want) describe(trouble string) string {
+	return fmt.Sprintf("document %s, of the result of call %d to %s/%s, has not arrived: %s\n", w.ID, w.index, w.peer,
+		w.name.To, trouble)
+}
+
+// transferring returns the peers that have yet to send or to fetch a result's document, in order.
+func (v *View) transferring() []string {
+	peers := map[string]bool{}
+	for page := (&ledgerv1.DocumentsResponse{NextWant: 1, MoreWants: v.book().inUse}); page.MoreWants; {
+		from := page.NextWant
+		page.Reset()
+		v.listWants(from, page)
+		for _, status := range page.Wants {
+			if w, _ := v.want(status.Number); w.ofResult {
+				peers[w.peer] = true
+			}
+		}
+	}
+	for _, peer := range v.settings.Peers {
+		if charged := v.charge(peer.Name); charged.results+charged.lent > 0 {
+			peers[peer.Name] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(peers))
 }

@@ -1,9 +1,14 @@
 package broker
 
-import "tidewater.example/ferry/internal/wire/member"
+import (
+	"slices"
 
-// Drained reports whether this ledger has no open call to a peer that is leaving, no pending one from it and no leg
-// that needs its word, and will have none. Only the peer's record shows that: a suspension can end.
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+// Drained reports whether this ledger has no open call to a peer that is leaving, no pending one from it, no leg that
+// needs its word and no result's document to exchange with it, and will have none. Only the peer's record shows that:
+// a suspension can end.
 func (v *View) Drained(peer string) bool {
 	r, record := v.routesWith(peer), v.settings.Member(peer)
 	if r == nil {
@@ -11,7 +16,7 @@ func (v *View) Drained(peer string) bool {
 	}
 	long := v.longTally(r.id)
 	return record != nil && record.Standing != member.Active && r.unanswered()+long.pending+long.deferred == 0 &&
-		!v.awaitsWordOf(peer)
+		!v.awaitsWordOf(peer) && !slices.Contains(v.transferring(), peer)
 }
 
 // awaitsWordOf reports whether an open leg has yet to hear how a peer's leg of the same deal has ended. One that aborts

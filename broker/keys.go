@@ -76,6 +76,7 @@ var (
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
 	clockKey        = []byte("C")
+	doubtKey        = []byte("?")
 	stallKey        = []byte("2")
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")

@@ -78,7 +78,8 @@ func (b *Block) forgetLater(id *keyID) {
 
 func (b *Block) closeRun() {
 	e, m := &b.ended, b.memory()
-	run := codec.AppendUints(make([]byte, 0, 20+len(e.ids)), uint64(max(b.nowMs, e.latestMs)), uint64(e.latestMs))
+	endedMs := b.lived(max(b.nowMs, e.latestMs))
+	run := codec.AppendUints(make([]byte, 0, 20+len(e.ids)), uint64(endedMs), uint64(e.latestMs))
 	m.keys.push(append(run, e.ids...))
 	m.dirty, e.ids, e.latestMs = true, e.ids[:0], 0
 }
@@ -102,13 +103,13 @@ func (b *Block) forget() {
 	}
 }
 
-// popDue takes a queue's first stored item, if the time at its start is a window ago.
-func (b *Block) popDue(q *queue, windowMs int64) (rest codec.Reader, due bool) {
+// popDue takes a queue's first stored item, unless the time at its start is after a given one.
+func (b *Block) popDue(q *queue, byMs int64) (rest codec.Reader, due bool) {
 	if q.head == q.tail {
 		return rest, false
 	}
 	rest = codec.NewReader(b.store.Get(b.keys.numbered(q.tag, q.owner, q.head)))
-	if rest.Int() > b.nowMs-windowMs {
+	if rest.Int() > byMs {
 		return rest, false
 	}
 	b.pop(q)
@@ -119,7 +120,7 @@ func (b *Block) popDue(q *queue, windowMs int64) (rest codec.Reader, due bool) {
 func (b *Block) forgetKeys(m *memory) {
 	windowMs := b.settings.KeyWindow().Milliseconds()
 	for budget := keysPerRun + 2*b.ended.count; budget > 0; {
-		run, due := b.popDue(&m.keys, windowMs)
+		run, due := b.popDue(&m.keys, b.livedMs()-windowMs)
 		if !due {
 			return
 		}
@@ -165,7 +166,7 @@ func (b *Block) reviewLater(session txn.Session) {
 func (b *Block) forgetSessions(m *memory) {
 	windowMs := txn.SessionWindow.Milliseconds()
 	for range 16 + len(m.sessions.fresh) {
-		item, due := b.popDue(&m.sessions, windowMs)
+		item, due := b.popDue(&m.sessions, b.nowMs-windowMs)
 		if !due {
 			return
 		}

@@ -22,10 +22,12 @@ type remark struct {
 	round       uint64
 	result      []byte
 	attachments document.Refs
+	// ahead says that those with no size were on their way when the vote came.
+	ahead bool
 }
 
-// attachedAnswer stands for Accepts in a remark that has attachments, which come next.
-const attachedAnswer = 0x40
+// attachedAnswer stands for Accepts in a remark that has attachments, which come next. So does aheadAnswer.
+const attachedAnswer, aheadAnswer = 0x40, 0x41
 
 func (m *remark) accepts() bool { return m.answer != txn.Refuses && m.answer != txn.Passes }
 
@@ -58,8 +60,8 @@ func (s *state) remark(p *pair, index uint64) remark {
 		m.hiddenFrom = r.Uint()
 	}
 	m.waived, m.voted = r.Bool(), r.Bool()
-	if m.answer = txn.Answer(r.Byte()); m.answer == attachedAnswer {
-		m.answer, m.attachments = txn.Accepts, document.ReadRefs(&r)
+	if m.answer = txn.Answer(r.Byte()); m.answer == attachedAnswer || m.answer == aheadAnswer {
+		m.answer, m.ahead, m.attachments = txn.Accepts, m.answer == aheadAnswer, document.ReadRefs(&r)
 	}
 	m.round, m.result = r.Uint(), r.Rest()
 	mustDecode("remark", r.Done())
@@ -76,7 +78,9 @@ func (b *Block) setRemark(p *pair, index uint64, m remark) {
 	if m.doom != contract.Executed {
 		out = codec.AppendUints(out, m.hiddenFrom)
 	}
-	if out = codec.AppendBool(codec.AppendBool(out, m.waived), m.voted); m.attachments != nil {
+	if out = codec.AppendBool(codec.AppendBool(out, m.waived), m.voted); m.ahead {
+		out = m.attachments.Append(append(out, aheadAnswer))
+	} else if m.attachments != nil {
 		out = m.attachments.Append(append(out, attachedAnswer))
 	} else {
 		out = append(out, byte(m.answer))

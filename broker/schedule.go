@@ -63,14 +63,14 @@ func (s *state) schedule() *schedule {
 }
 
 // AlarmMs is the time from which the ledger needs a block even if no transaction comes, or zero. A ledger that is ahead
-// needs them all the while, since its time advances only with its blocks (R24).
+// needs them all the while for an appointment or a period, since its time advances only with its blocks (R24).
 func (v *View) AlarmMs() (alarmMs int64) {
 	for _, c := range v.schedule().calendars {
 		if dueMs := 1000 * int64(c.first); alarmMs == 0 || dueMs < alarmMs {
 			alarmMs = dueMs
 		}
 	}
-	if alarmMs == 0 {
+	if alarmMs == 0 && (!v.settings.guardsDocuments() || len(v.settings.KeepDocumentsMs) == 0) {
 		return 0
 	}
 	if clockMs, ahead := v.lastClockMs(); ahead {

@@ -14,7 +14,7 @@ type second struct {
 	head []byte
 	// staying counts those that are not queued to be forgotten: their calls are open, or they are kept for good.
 	staying uint64
-	// endedMs is when the window of the last of the others began.
+	// endedMs is when the window of the last of the others began, in lived time.
 	endedMs int64
 	// The rest lasts for one block.
 	stored, dirty bool
@@ -81,7 +81,7 @@ func (b *Block) noteKey(id *keyID) {
 func (b *Block) noteEnded(id *keyID) {
 	if b.grouped(id) {
 		s := b.secondOf(id)
-		s.staying, s.endedMs, s.dirty = s.staying-1, max(b.nowMs, id.dateMs), true
+		s.staying, s.endedMs, s.dirty = s.staying-1, b.lived(max(b.nowMs, id.dateMs)), true
 	}
 }
 
@@ -101,7 +101,7 @@ func (b *Block) forgetKey(id *keyID, windowMs int64) {
 		b.store.Delete(b.keys.whole(id.bytes[:]))
 		return
 	}
-	if s := b.secondOf(id); s.stored && s.endedMs <= b.nowMs-windowMs {
+	if s := b.secondOf(id); s.stored && s.endedMs <= b.livedMs()-windowMs {
 		b.store.Delete(s.head)
 		s.stored = false
 	}

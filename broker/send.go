@@ -180,6 +180,9 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			return contract.Call{}, event.Result{Code: event.AfterMissing, Detail: why}
 		}
 	}
+	if refusal := h.refuseBurst(p, attachments); refusal.Code.Refusal() {
+		return contract.Call{}, refusal
+	}
 	at, refusal := h.findBerth(p, op, t)
 	if refusal.Code.Refusal() {
 		return contract.Call{}, refusal

@@ -101,6 +101,7 @@ func (b *Block) closeRoutes(r *peerRoutes, field string) {
 	}
 	r.acked, r.ackedCalls, r.unsealedMessages, r.flight = r.head, r.sealedCalls, 0, flight{}
 	b.noteMoved(r.peer.Name)
+	b.beginReview()
 
 	next := *b.settings.Registry
 	next.Peers = slices.Clone(next.Peers)

@@ -20,6 +20,7 @@ type state struct {
 	remembered memory
 	scheduled  schedule
 	stalls     *stallClock
+	doubts     *doubted
 	documents  *book
 }
 

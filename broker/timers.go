@@ -12,12 +12,22 @@ import (
 )
 
 type timer struct {
-	number  uint64
-	dueMs   int64
+	number uint64
+	dueMs  int64
+	// leaptMs is the sum of the clock's leaps that dueMs allows for.
+	leaptMs int64
 	payload []byte
 }
 
+func isTimer(appointment uint64) bool {
+	return appointment == timerAppointment || appointment == laterTimerAppointment
+}
+
 func (t *timer) encode() []byte {
+	if t.leaptMs > 0 {
+		return append(codec.AppendUints(nil, laterTimerAppointment, t.number, uint64(t.dueMs), uint64(t.leaptMs)),
+			t.payload...)
+	}
 	return append(codec.AppendUints(nil, timerAppointment, t.number, uint64(t.dueMs)), t.payload...)
 }
 
@@ -29,8 +39,9 @@ func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 	case len(payload) > limit.TimerBytes:
 		return errors.New(codePayloadTooLarge)
 	}
-	set := uint64(len(h.timers))
+	set, t := uint64(len(h.timers)), timer{dueMs: b.nowMs + delay.Milliseconds(), payload: slices.Clone(payload)}
 	h.inBrokerDo(func() {
+		t.leaptMs = b.doubted().leaptMs
 		for _, c := range b.schedule().calendars {
 			if c.name == h.service {
 				set += c.timers
@@ -41,7 +52,7 @@ func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 		return errors.New(codeTooManyTimers)
 	}
 	h.charge(len(payload))
-	h.timers = append(h.timers, timer{dueMs: b.nowMs + delay.Milliseconds(), payload: slices.Clone(payload)})
+	h.timers = append(h.timers, t)
 	return nil
 }
 
@@ -60,6 +71,12 @@ func (b *Block) setTimer(service string, t *timer, atMs int64) slot {
 func (b *Block) fire(c *calendar, t *timer) {
 	c.timers--
 	b.forgetFailure(c.name, t.number)
+	if leaptMs := b.doubted().leaptMs; leaptMs > t.leaptMs {
+		if t.dueMs, t.leaptMs = t.dueMs+leaptMs-t.leaptMs, leaptMs; t.dueMs > b.nowMs {
+			b.setTimer(c.name, t, t.dueMs)
+			return
+		}
+	}
 	switch failed := b.runTimer(c, t); {
 	case failed == nil || failed == skipped:
 	case failed.notReady && failed != missing:

@@ -128,6 +128,7 @@ func (b *Block) adoptVersions() {
 		b.noteMoved(peer.Name)
 	}
 	b.startGrouping()
+	b.beginReview()
 	b.introduceToAll(features)
 	b.notice(event.Upgraded, "", raised.String())
 }

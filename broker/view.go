@@ -25,7 +25,7 @@ func (v *View) Registry() *registry.Registry { return v.settings.Registry }
 
 // Due is the last block's Output.Due.
 func (v *View) Due() bool {
-	return v.reader.Get(agendaKey) != nil || v.settings.versions.Rules < OldestRules
+	return v.reader.Get(agendaKey) != nil || v.settings.versions.Rules < OldestRules || v.documentsDue()
 }
 
 // NextSequence is the batch that a session may run next, or zero if the session is forgotten.

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -140,13 +139,14 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	}
 	m := b.remark(p, cast.Index)
 	if m.voted && (m.answer != cast.Answer || !bytes.Equal(m.result, cast.Result) ||
-		!slices.Equal(m.attachments, cast.Attachments)) {
+		!b.sameAttachments(m.attachments, cast.Attachments)) {
 		return refuse(event.TooLate, "call %d already has another vote", cast.Index)
 	}
 	if cast.Answer == txn.AcceptsOversized {
 		m.condemn(contract.Failed, p)
 	}
 	m.voted, m.answer, m.round, m.result, m.attachments = true, cast.Answer, round, cast.Result, cast.Attachments
+	m.ahead = b.votesAhead(p.name.To, m.attachments)
 	b.setRemark(p, cast.Index, m)
 	return event.Result{Code: event.Done}
 }

@@ -4,6 +4,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -22,7 +23,9 @@ func documents(w *world) {
 	}
 	erase := txn.Op{Kind: txn.Document, Action: txn.Erase, Service: broker.Echo, Body: bill.ID[:]}
 	send()
-	s.do(s.b, erase)
+	if w.rules < registry.GuardedRules { // Later rules let a service erase what its peer has only named.
+		s.do(s.b, erase)
+	}
 	s.is(routeOf(s.b, s.a).Decided, 1)
 	s.do(s.b, s.b.Arrivals()...)
 	s.rounds(3)

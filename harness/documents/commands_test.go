@@ -109,10 +109,10 @@ func TestAnAdminSetsAQuotaAndAPeriod(t *testing.T) {
 	w.Expect("admin document-quota customs port 1MiB", 0)
 	w.Expect(call, 0, "executed")
 	w.Expect(call, 1, "over_quota")
-	for _, bad := range []string{"0d", "soon", "500y", fmt.Sprint(uint64(1)<<63, "d")} {
+	for _, bad := range []string{"0d", "soon", "1m", "18m", "500y", fmt.Sprint(uint64(1)<<63, "d")} {
 		w.Expect("admin service set customs/echo --keep-documents "+bad, 2, "not a period")
 	}
-	w.Expect("admin service set customs/echo --keep-documents 10y", 0)
+	w.Expect("admin service set customs/echo --keep-documents 10y", 0, "3660d")
 	w.Expect("admin show customs", 0, "1.0 MiB for port", "3660d by echo")
 	w.Expect("admin service set customs/echo --keep-documents 1s", 0)
 	w.Eventually("document erasures customs/echo", "~period")

@@ -5,8 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/steady"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // A clock counts as set if it moves by leastStep, and as steady again once it has been reported several times.
@@ -117,6 +120,32 @@ func (b *ballot) passedUntil(stamp time.Time) *time.Duration {
 		return new(max(0, stamp.Sub(last)-gained))
 	}
 	return nil
+}
+
+// doubtUntil returns what this node has not measured of the time from the last block to a stamp.
+func (b *ballot) doubtUntil(stamp time.Time) (d broker.Doubt) {
+	if b.chain.height() > 0 {
+		b.clock.mu.Lock()
+		defer b.clock.mu.Unlock()
+		d.Leapt, d.Unseen = b.clock.steps.Doubt(time.UnixMilli(b.chain.last.GetTimeUnixMs()), stamp)
+	}
+	return d
+}
+
+// doubt is the proposer's, cut down to the block's own span. No validator can check it. So where one may lie, it holds
+// back no timer: a quorum of clocks has backed the stamp there.
+func (x *execution) doubt(r *registry.Registry) broker.Doubt {
+	said := x.riders.doubt
+	if said == (broker.Doubt{}) || x.last == nil {
+		return broker.Doubt{}
+	}
+	span := x.time.Sub(time.UnixMilli(x.last.GetTimeUnixMs()))
+	leapt := min(said.Leapt, span)
+	unseen := min(said.Unseen, span-leapt)
+	if quorum.OverAThird(1, len(quorum.Validators(r.Root.Data))) {
+		return broker.Doubt{Leapt: leapt, Unseen: unseen}
+	}
+	return broker.Doubt{Unseen: leapt + unseen}
 }
 
 // local returns the moment at which the ledger's clock reads a time, with a monotonic reading.

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	passedPlace = math.MaxUint32 - 1
 	// passedRules is the first version of the rules that heeds that time.
 	passedRules = 7
+	// doubtPlace comes before a doubt, which is last for the same reason.
+	doubtPlace = math.MaxUint32 - 2
 )
 
 // riders are the parts of a manifest that most blocks leave empty.
@@ -33,6 +36,8 @@ type riders struct {
 	// passed, if set, is as in broker.BlockTimeWithin. No validator checks it, since a false one can only keep a ledger
 	// that is ahead from getting further ahead in this block.
 	passed *time.Duration
+	// doubt is as in broker.Env, within the bounds of execution.doubt.
+	doubt broker.Doubt
 }
 
 // encodedRiders can be read only by one who knows how many services the ledger has.
@@ -60,6 +65,9 @@ func (r riders) encode(rules uint32) encodedRiders {
 	if r.passed != nil && rules >= passedRules {
 		out = codec.AppendUints(out, passedPlace, uint64(min(r.passed.Milliseconds(), math.MaxInt32)))
 	}
+	if d := r.doubt; d != (broker.Doubt{}) && rules >= registry.GuardedRules {
+		out = codec.AppendUints(out, doubtPlace, uint64(d.Leapt), uint64(d.Unseen))
+	}
 	return encodedRiders{true, string(out)}
 }
 
@@ -81,6 +89,12 @@ func (e encodedRiders) decode(services int) riders {
 		place := in.Uint()
 		if place == passedPlace {
 			r.passed = new(time.Duration(in.UpTo(math.MaxInt32)) * time.Millisecond)
+			if place = in.Uint(); place != doubtPlace {
+				break
+			}
+		}
+		if place == doubtPlace {
+			r.doubt.Leapt, r.doubt.Unseen = time.Duration(in.UpTo(math.MaxInt64)), time.Duration(in.UpTo(math.MaxInt64))
 			break
 		}
 		limit := broker.Limit{

@@ -66,7 +66,7 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 
 // blockFor returns the slot's open block.
 func (c *chain) blockFor(planned time.Time) *opened {
-	clock := c.steady.At(planned).Add(c.skew)
+	clock := c.readClock(planned)
 	slot := planned.Round(0) // otherwise Equal compares monotonic readings, which differ for one slot
 	if c.next != nil && c.next.planned.Equal(slot) {
 		return c.next
@@ -78,8 +78,16 @@ func (c *chain) blockFor(planned time.Time) *opened {
 	c.next.time = c.broker.View(c.next.draft).BlockTimeWithin(c.timeMs, clock, c.Schedule.Interval, passed)
 	env := c.env(c.next.draft.Height(), c.next.time)
 	env.Clock = clock
+	env.Doubt.Leapt, env.Doubt.Unseen = c.steps.Doubt(time.UnixMilli(c.timeMs), c.next.time)
 	c.next.execution = c.broker.Begin(c.next.draft, env)
 	return c.next
+}
+
+// readClock returns the ledger's clock at a moment.
+func (c *chain) readClock(at time.Time) time.Time {
+	clock := c.steady.At(at).Add(c.skew)
+	c.steps.Note(clock, at.Sub(c.opened)-steady.Slewed())
+	return clock
 }
 
 // fill adds what the block lacks of the mempool, up to so many operations and bytes in all.

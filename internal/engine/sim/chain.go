@@ -49,6 +49,9 @@ type chain struct {
 	skew             time.Duration
 	steady           steady.Clock
 	stopwatch        steady.Stopwatch
+	// steps are those of the clock since opened.
+	steps  steady.Steps
+	opened time.Time
 
 	waiting *queue
 	// writing is held to write the oldest block ahead, and to discard blocks.
@@ -66,7 +69,7 @@ type block struct {
 
 func newChain(config Config) *chain {
 	return &chain{
-		Config: config,
+		Config: config, opened: time.Now(),
 		broker: broker.New(broker.Config{
 			Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers,
 			Modules: wasm.NewShelf(config.DataDir, config.Logger),
@@ -146,6 +149,7 @@ func (c *chain) start() error {
 		return err
 	}
 	c.timeMs = last.GetTimeUnixMs()
+	c.readClock(time.Now())
 	if err := c.resume(); err != nil {
 		return err
 	}

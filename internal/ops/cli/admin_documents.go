@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,6 +61,10 @@ func (s *session) keepDocuments(ctx context.Context, address, period string) err
 		return err
 	}
 	keep, _ := time.ParseDuration(period)
+	if count, is := strings.CutSuffix(period, "m"); is && keep > 0 && !strings.Contains(count, "h") {
+		return usageError{fmt.Errorf("%.40q is not a period, since it could mean minutes or months: give days, as in "+
+			"30d, or seconds, as in 60s", period)}
+	}
 	if last := len(period) - 1; last > 0 && periodUnits[period[last]] > 0 {
 		count, _ := strconv.ParseUint(period[:last], 10, 64)
 		unit := periodUnits[period[last]]
@@ -69,7 +74,7 @@ func (s *session) keepDocuments(ctx context.Context, address, period string) err
 		return usageError{fmt.Errorf("%.40q is not a period: want one from 1s to 99y, such as 90d, or %s", period,
 			forever)}
 	}
-	return s.setForDocuments(ctx, l.Name, "set the period of the documents of "+service,
+	return s.setForDocuments(ctx, l.Name, fmt.Sprintf("keep the documents of %s: %s", service, periodText(keep)),
 		registry.Change{SetDocumentPeriod: &registry.DocumentPeriod{Service: service, KeepMs: keep.Milliseconds()}})
 }
 
@@ -79,10 +84,16 @@ func writeDocumentSettings(w io.Writer, r *registry.Registry) {
 	}
 	for _, service := range slices.Sorted(maps.Keys(r.KeepDocumentsMs)) {
 		keep := time.Duration(r.KeepDocumentsMs[service]) * time.Millisecond
-		period := keep.String()
-		if day := periodUnits['d']; keep%day == 0 {
-			period = fmt.Sprintf("%dd", keep/day)
-		}
-		fmt.Fprintf(w, "documents kept\t%s by %s\n", period, service)
+		fmt.Fprintf(w, "documents kept\t%s by %s\n", periodText(keep), service)
 	}
+}
+
+func periodText(keep time.Duration) string {
+	switch day := periodUnits['d']; {
+	case keep == 0:
+		return forever
+	case keep%day == 0:
+		return fmt.Sprintf("%dd", keep/day)
+	}
+	return keep.String()
 }

@@ -71,7 +71,7 @@ Your name stays yours, with its counters.`,
 	})
 }
 
-// drained returns nil once no call or leg between a retiring member and its peers is open, and none can be saved.
+// drained returns nil once no call, leg or transfer between a retiring member and its peers is open, and none can be saved.
 func (s *session) drained(ctx context.Context, name string, without []string) error {
 	key, err := signer.Load(s.layout().RecordKey(name))
 	if err != nil {
@@ -87,8 +87,8 @@ func (s *session) drained(ctx context.Context, name string, without []string) er
 	askPeers := func() error {
 		if peers := slices.DeleteFunc(directory.Survey(ctx, network, name, key, request,
 			(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-			return fmt.Errorf("these peers cannot be reached, have open calls or deals with %s, or have not taken its "+
-				"record, as one that has suspended it may not: %s", name, hint.Some(peers))
+			return fmt.Errorf("these peers cannot be reached, have open calls, deals or documents on their way with "+
+				"%s, or have not taken its record, as one that has suspended it may not: %s", name, hint.Some(peers))
 		}
 		return nil
 	}
@@ -99,6 +99,12 @@ func (s *session) drained(ctx context.Context, name string, without []string) er
 		open, err := client.Unsettled(ctx)
 		if peers := slices.DeleteFunc(slices.Sorted(maps.Keys(open)), isGone); len(peers) > 0 {
 			return fmt.Errorf("%s has unsettled calls to %s", name, hint.Some(peers))
+		} else if err != nil {
+			return err
+		}
+		documents, err := client.Documents(ctx, &ledgerv1.DocumentsRequest{Transferring: true})
+		if peers := slices.DeleteFunc(documents.GetTransferring(), isGone); len(peers) > 0 {
+			return fmt.Errorf("results' documents are still on their way between %s and %s", name, hint.Some(peers))
 		} else if err != nil {
 			return err
 		}

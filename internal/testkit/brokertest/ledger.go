@@ -184,6 +184,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 	checkMoved := l.watchReceivers()
 	var written []string
 	making := l.Broker.Begin(noting{l.State, &written}, l.Env)
+	l.Env.Doubt = broker.Doubt{}
 	if l.Begun != nil {
 		l.Begun(making)
 	}

@@ -51,6 +51,8 @@ const (
 	Attachments = 16
 	// PeerWants bounds the documents that one peer's calls may be waiting for.
 	PeerWants = 4096
+	// ResultWants bounds the documents of one peer's results that are being fetched.
+	ResultWants = 1024
 )
 
 // Timers (L6).

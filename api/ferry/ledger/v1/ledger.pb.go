@@ -4031,10 +4031,12 @@ type DocumentsRequest struct {
 	ErasuresFrom uint64 `protobuf:"varint,5,opt,name=erasures_from,json=erasuresFrom,proto3" json:"erasures_from,omitempty"`
 	// The want of this number.
 	Want uint64 `protobuf:"varint,6,opt,name=want,proto3" json:"want,omitempty"`
-	// The services that have a document which is past its period at this time.
+	// The services whose periods the ledger should look at, if this is the time.
 	ExpiredByUnixMs int64 `protobuf:"varint,7,opt,name=expired_by_unix_ms,json=expiredByUnixMs,proto3" json:"expired_by_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The peers that have yet to send or to fetch a result's document.
+	Transferring  bool `protobuf:"varint,8,opt,name=transferring,proto3" json:"transferring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentsRequest) Reset() {
@@ -4116,6 +4118,13 @@ func (x *DocumentsRequest) GetExpiredByUnixMs() int64 {
 	return 0
 }
 
+func (x *DocumentsRequest) GetTransferring() bool {
+	if x != nil {
+		return x.Transferring
+	}
+	return false
+}
+
 type DocumentsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -4134,6 +4143,7 @@ type DocumentsResponse struct {
 	Erasures      []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	LastErasure   uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
 	Expired       []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	Transferring  []string      `protobuf:"bytes,14,rep,name=transferring,proto3" json:"transferring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4255,6 +4265,13 @@ func (x *DocumentsResponse) GetLastErasure() uint64 {
 func (x *DocumentsResponse) GetExpired() []string {
 	if x != nil {
 		return x.Expired
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetTransferring() []string {
+	if x != nil {
+		return x.Transferring
 	}
 	return nil
 }
@@ -4657,7 +4674,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12(\n" +
-	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd9\x01\n" +
+	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\x10DocumentsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -4666,7 +4683,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"wants_from\x18\x04 \x01(\x04R\twantsFrom\x12#\n" +
 	"\rerasures_from\x18\x05 \x01(\x04R\ferasuresFrom\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x04R\x04want\x12+\n" +
-	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\"\xbf\x03\n" +
+	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\x12\"\n" +
+	"\ftransferring\x18\b \x01(\bR\ftransferring\"\xe3\x03\n" +
 	"\x11DocumentsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x1a\n" +
@@ -4682,7 +4700,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\bR\tmoreWants\x12-\n" +
 	"\berasures\x18\v \x03(\v2\x11.ferry.v1.ErasureR\berasures\x12!\n" +
 	"\flast_erasure\x18\f \x01(\x04R\vlastErasure\x12\x18\n" +
-	"\aexpired\x18\r \x03(\tR\aexpired\"\xc5\x01\n" +
+	"\aexpired\x18\r \x03(\tR\aexpired\x12\"\n" +
+	"\ftransferring\x18\x0e \x03(\tR\ftransferring\"\xc5\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
