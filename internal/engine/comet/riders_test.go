@@ -69,3 +69,19 @@ func TestR17NoNodeVotesForFieldsThatTheLastReleaseCannotRead(t *testing.T) {
 		t.Error("it has no objection")
 	}
 }
+
+func TestADoubtRidesOnlyUnderRules8(t *testing.T) {
+	for _, passed := range []*time.Duration{nil, new(time.Second)} {
+		plain := someRiders
+		plain.passed = passed
+		doubting := plain
+		doubting.doubt = broker.Doubt{Leapt: time.Hour, Unseen: time.Minute}
+		if got := doubting.encode(passedRules); got != plain.encode(passedRules) {
+			t.Errorf("under rules 7 they are %+v", got)
+		}
+		if got := doubting.encode(broker.NewestRules).decode(2); got.doubt != doubting.doubt ||
+			!reflect.DeepEqual(got.passed, passed) {
+			t.Errorf("they come back as %+v", got)
+		}
+	}
+}

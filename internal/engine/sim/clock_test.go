@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead(t *testing.T) {
@@ -24,4 +28,33 @@ func TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead(t *testing.T
 		}
 		must(t, c.close())
 	}
+}
+
+func TestR24NeitherALeapNorAWrongStartForgetsAKey(t *testing.T) {
+	f := newFixture(t)
+	f.Genesis.Versions.Rules = broker.NewestRules
+	c, withdrawal := f.mustOpen(), txn.Op{Kind: txn.Withdraw, Service: broker.Echo, Key: txn.NewDatedKey(time.Now())}
+	expectKept := func(after string) {
+		for range 2 { // A block forgets at its end.
+			f.offer(c, f.gateway, withdrawal)
+			for batch := range event.Results(advance(t, c).GetResults()) {
+				if code := batch.Results[0].Code; code != event.Done {
+					t.Fatalf("after %s the key gets %d", after, code)
+				}
+			}
+		}
+	}
+	expectKept("its withdrawal")
+	c.skew = 48 * time.Hour
+	expectKept("a leap")
+	must(t, c.close())
+
+	config := f.Config
+	config.Metrics = prometheus.NewRegistry()
+	c = newChain(config)
+	c.skew = 96 * time.Hour
+	must(t, c.open())
+	must(t, c.start())
+	expectKept("a wrong start")
+	must(t, c.close())
 }
