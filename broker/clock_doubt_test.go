@@ -1,10 +1,12 @@
 package broker_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -56,4 +58,18 @@ func TestR7AKeyHasItsWindowWhateverTheClockSays(t *testing.T) {
 			f.codes(f.a.Do(sent), event.Forgotten)
 		}
 	}
+}
+
+func TestL6AStartWithAWrongClockFiresNoTimer(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.invocation("after 100"))
+	right := f.a.Env.Time
+	restart(f.a, year)
+	f.a.Env.Clock = right
+	f.a.Step()
+	var wrong error
+	if f.a.View().AlarmMs() == 0 {
+		wrong = errors.New("a timer of 100 s has fired after 2")
+	}
+	openbug.Shows(t, "A ledger that starts with its clock ahead fires timers early", wrong)
 }

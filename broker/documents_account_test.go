@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -441,4 +443,16 @@ func TestR29NoDocumentIsOnItsWayFromAPeerThatIsGone(t *testing.T) {
 	if o.port.Step(); recordAt(o.port, broker.Echo, bill).Wanted || recordAt(o.port, broker.Echo, scan).Wanted {
 		t.Error("port waits on")
 	}
+}
+
+func TestA4AnAppCanTellThatACalleeHasOnlyNamedItsDocument(t *testing.T) {
+	o := newOffices(t, nil)
+	o.deliver(o.customs, bill)
+	o.ask(broker.Echo, o.all[2], bill)
+	var wrong error
+	outcomes := o.port.Outcomes()
+	if outcomes[len(outcomes)-1].ResultAttachments.Has(bill.ID) && recordAt(o.port, broker.Echo, bill).Held {
+		wrong = errors.New("the outcome names a document that the app can read, and bank has shown nothing")
+	}
+	openbug.Shows(t, "A callee can name in its result a document that only its caller has", wrong)
 }

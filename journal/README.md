@@ -31,6 +31,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [signatures](signatures.md): checking a header's signatures.
 - [retries](retries.md): how retries share a limited service's runs.
 - [two-times](two-times.md): a ledger that is ahead keeps two times.
+- [lived-time](lived-time.md): why documents, keys and timers leave out the time that no node saw pass.
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
 - [signatures-only](signatures-only.md): why signatures alone take a flag of their own.
 - [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
@@ -239,6 +240,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [where-the-time-goes](where-the-time-goes.md): each phase of a call at full size, beside its limit, and what the machines did meanwhile.
 - [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
+- [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.

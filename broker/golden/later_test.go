@@ -25,6 +25,9 @@ var storiesSince = map[uint32]map[string]story{
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
 		"documents": {play: documents}, "kept pairs": {play: keptPairs},
 	},
+	8: {
+		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
+	},
 }
 
 // Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.

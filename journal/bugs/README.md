@@ -2,6 +2,7 @@
 
 Each entry says who found one bug, how it showed, its cause, the fix with its cost, and the test. The testers were models.
 
+- [a-month-of-keeping-is-a-minute](a-month-of-keeping-is-a-minute.md): `--keep-documents 1m` erased a service's documents after a minute.
 - [abandon-that-is-not-ready-never-runs-again](abandon-that-is-not-ready-never-runs-again.md): An Abandon that was not ready never ran again.
 - [abandoned-retire-is-invisible-to-doctor](abandoned-retire-is-invisible-to-doctor.md): `doctor` missed a member that had begun to retire.
 - [absent-peers-completions-stop-every-pair](absent-peers-completions-stop-every-pair.md): Completions for an absent peer stopped all others.
@@ -23,6 +24,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-show-forgets-a-final-change](admin-show-forgets-a-final-change.md): A command believed a liar and a node that was cut off.
 - [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
 - [alerts-page-for-old-calls](alerts-page-for-old-calls.md): A restart or a missed scrape paged for old or quick calls.
+- [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
@@ -69,6 +71,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [broken-connections-use-up-a-calls-renewals](broken-connections-use-up-a-calls-renewals.md): Broken connections use up a call's renewals.
 - [bucket-from-before-a-shown-order](bucket-from-before-a-shown-order.md): A restore took a bucket from before a reseat.
 - [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
+- [burst-of-documents-fails-as-over-quota](burst-of-documents-fails-as-over-quota.md): A burst of small documents failed saved calls as `over_quota`.
 - [burst-passes-the-bound-on-unread-answers](burst-passes-the-bound-on-unread-answers.md): A burst of reads passes a gateway's bound on unread answers.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-queries-are-all-answered-too-late](busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
@@ -120,6 +123,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [corrected-settlement-is-already-so](corrected-settlement-is-already-so.md): A corrected settlement was said to be applied.
 - [corrected-settlement-of-a-leg-is-passed-over](corrected-settlement-of-a-leg-is-passed-over.md): A corrected settlement of a leg was taken, and passed over.
 - [cosmos-burst-shuts-out-a-worker](cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
+- [cosmos-module-drops-attachments](cosmos-module-drops-attachments.md): A Cosmos module's call was executed without its documents.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
@@ -143,6 +147,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deals-count-on-no-route](deals-count-on-no-route.md): Deals counted on no route at their source.
 - [deals-flood-their-second-leg](deals-flood-their-second-leg.md): Deals got no backpressure from their later legs.
 - [default-archive-cannot-bring-back-a-lost-site](default-archive-cannot-bring-back-a-lost-site.md): An archive with the default settings could not bring back a lost site.
+- [defer-drops-attachments](defer-drops-attachments.md): `Attach` with `Defer` dropped the attachments unseen.
 - [deferred-constraint-fails-in-index-trigger](deferred-constraint-fails-in-index-trigger.md): A deferred constraint was checked at once in a trigger on the index.
 - [deleted-index-forgets-archive](deleted-index-forgets-archive.md): Deleting the index made a node forget where its archive was.
 - [deleted-indexes-believe-earlier-ledger](deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
@@ -165,6 +170,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [doctor-misses-a-stuck-long-call](doctor-misses-a-stuck-long-call.md): `doctor` missed a stuck long call.
 - [doctor-misses-withheld-calls](doctor-misses-withheld-calls.md): `doctor` and `trace` did not name withheld calls.
 - [doctor-takes-cancels-for-a-stall](doctor-takes-cancels-for-a-stall.md): `doctor` took a few cancels for a stall.
+- [documents-are-judged-on-arrival](documents-are-judged-on-arrival.md): A call's documents were judged on its arrival, and the rest at its turn.
 - [doubt-names-only-one-row](doubt-names-only-one-row.md): An operator who followed each doubt still paid twice.
 - [drill-hides-the-real-history](drill-hides-the-real-history.md): Readers of the archive followed the wrong generation.
 - [dropped-contract-skips-commit](dropped-contract-skips-commit.md): A contract that was away for a while missed its Commit, Abandon and Timer.
@@ -455,6 +461,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
+- [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
@@ -474,6 +481,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peers-verify-lacks-moved-nodes](peers-verify-lacks-moved-nodes.md): A peer's `verify` refused a true proof after nodes had moved.
 - [pending-calls-delay-timers](pending-calls-delay-timers.md): Many pending calls that ended together delayed their service's timers and deals.
 - [pending-prints-no-json-object](pending-prints-no-json-object.md): `ferry pending --json` printed a list.
+- [period-erases-a-results-document](period-erases-a-results-document.md): A period erased the document of a call that had just ended.
 - [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
 - [postgres-test-server-takes-a-minute-to-start](postgres-test-server-takes-a-minute-to-start.md): A test's PostgreSQL server took a minute to start.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
@@ -603,6 +611,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-ledger-ignores-its-archive](restored-ledger-ignores-its-archive.md): After a restore, a start no longer saw the archive's later blocks.
 - [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
+- [results-documents-block-each-other](results-documents-block-each-other.md): Results' documents blocked each other, and swamped the gateway.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
@@ -613,12 +622,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
 - [retirement-strands-its-own-leg](retirement-strands-its-own-leg.md): A member retired while its own leg was locked.
+- [retiring-member-takes-a-results-document](retiring-member-takes-a-results-document.md): A member retired while its result's document was on its way.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [return-to-the-old-server-pays-twice](return-to-the-old-server-pays-twice.md): A return to the old server paid twice.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [reused-order-revives-given-up-calls](reused-order-revives-given-up-calls.md): An order that is used again revives calls that a vouch gave up.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
+- [rolled-back-call-hides-its-documents](rolled-back-call-hides-its-documents.md): A rolled-back call left documents that nobody was told of.
 - [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
 - [rotate-returns-while-retired-keys-count](rotate-returns-while-retired-keys-count.md): `rotate` returned while the retired keys still counted.
 - [rotation-in-an-outage-hides-later-blocks](rotation-in-an-outage-hides-later-blocks.md): A rotation during an archive's outage hid the later blocks.
@@ -717,6 +728,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sqlite-copies-cannot-start-together](sqlite-copies-cannot-start-together.md): Two copies of the SQLite example could not start together.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
 - [stale-index-hides-calls-after-a-rewind](stale-index-hides-calls-after-a-rewind.md): An adapter's index hid new calls after its chain went back.
+- [standard-attachment-delays-erasures](standard-attachment-delays-erasures.md): A document in constant use kept others past their period.
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
 - [standby-never-takes-over-from-expiring-calls](standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
@@ -775,6 +787,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
+- [unreleased-loan-bars-later-erasures](unreleased-loan-bars-later-erasures.md): One loan that was never released made every later result bar erasure for seven days.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
 - [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
@@ -821,5 +834,6 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
 - [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
+- [wrong-clock-erases-kept-documents](wrong-clock-erases-kept-documents.md): A wrong clock erased documents, forgot keys and fired timers.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
 - [young-ledger-starts-again-from-nothing](young-ledger-starts-again-from-nothing.md): A young ledger started again from nothing.

@@ -22,6 +22,9 @@ const (
 	EventRefused = "ferry_call_refused"
 )
 
+// attachingRules are the first under which a request with attachments is refused. Earlier ones drop those.
+const attachingRules = 8
+
 // A Caller makes calls as the services of one contract.
 type Caller struct {
 	keeper   *Keeper
@@ -32,7 +35,7 @@ type Caller struct {
 // blocker, or an end blocker that runs before Ferry's. A handler uses [Broker] instead.
 //
 // The call is not saved yet, so leave its escrow to Handlers.Send. The block may still refuse it, as when
-// its window is full (R8). That leaves no trace but EventRefused.
+// its window is full (R8). That leaves no trace but EventRefused. Only a handler's request can have attachments.
 func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) (key string, err error) {
 	if Broker(ctx) != nil {
 		return "", errors.New("a handler makes its calls with ferry.Broker(ctx).Send")
@@ -49,6 +52,11 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 	registered := c.keeper.broker(params).View(brokerReader{s}).Registry()
 	if own := registered.Service(service); own == nil || own.Contract != c.contract {
 		return "", ErrInvalid.Wrapf("the ledger has no service %.80q with contract %s", service, c.contract)
+	}
+	attaches := func(leg contract.Leg) bool { return len(leg.Attachments) > 0 }
+	if registered.InForce().Rules >= attachingRules &&
+		(len(request.Attachments) > 0 || slices.ContainsFunc(request.Legs, attaches)) {
+		return "", ErrInvalid.Wrap("only a handler can attach documents, with ferry.Broker(ctx).Send")
 	}
 	op, legs := broker.Op{Peer: request.To, Lane: request.Lane, Body: request.Payload, Long: request.Long}, request.Legs
 	switch {

@@ -3,6 +3,7 @@ package ferry_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +79,22 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	want := []string{"prepare cargo S1", "commit cargo S1", "propose money S2", "true expired 2"}
 	if !slices.Equal(runs, want) {
 		t.Errorf("got %q, want %q", runs, want)
+	}
+}
+
+func TestA2AModulesCallIsNotSavedWithoutItsDocuments(t *testing.T) {
+	f := fixtureOf(t, ledgertest.NewWorld("peer", "other"))
+	f.block()
+	f.restart(f.world.Contracts, nil)
+	caller := f.Ferry.Register("tester", ferry.Handlers{})
+	ctx := sdk.NewContext(f.CommitMultiStore(), cmtproto.Header{Time: time.Now()}, false, f.Logger())
+	peer, other := contract.Address{Ledger: "peer", Service: "echo"}, contract.Address{Ledger: "other", Service: "echo"}
+	bill := []contract.Attachment{{ID: strings.Repeat("ab", 32)}}
+	for _, request := range []contract.Request{
+		{To: peer, Attachments: bill}, {Legs: []contract.Leg{{To: peer}, {To: other, Attachments: bill}}},
+	} {
+		if _, err := caller.Send(ctx, "tester", request); !strings.Contains(fmt.Sprint(err), "only a handler") {
+			t.Errorf("%+v gets %v", request, err)
+		}
 	}
 }

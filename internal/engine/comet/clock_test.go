@@ -10,6 +10,8 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func (c *cluster) skew(node int, by time.Duration) {
@@ -143,27 +145,31 @@ func TestALedgerGoesOnWithHalfOfItsClocksAhead(t *testing.T) {
 
 func TestR24NoLeapOfEveryClockForgetsAKey(t *testing.T) {
 	for _, validators := range []int{1, 4} {
-		c := newCluster(t, validators, func(_ int, cfg *comet.Config) {
-			cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
-		})
-		client := c.gateway(0)
-		withdrawal := txn.Op{Kind: txn.Withdraw, Service: "pay", Key: txn.NewDatedKey(time.Now())}
-		withdraw := func() (lead time.Duration) {
-			height, results, err := client.Transact(c.ctx, withdrawal)
-			if err != nil {
-				return 0
-			} else if results[0].Code != event.Done {
-				t.Fatalf("with %d validators the key gets %d", validators, results[0].Code)
-			}
-			return time.Until(time.UnixMilli(c.blocks(0, height, height)[0].GetTimeUnixMs()))
+		t.Run(fmt.Sprint(validators), func(t *testing.T) { keepsAKeyThroughALeap(t, validators) })
+	}
+}
+
+func keepsAKeyThroughALeap(t *testing.T, validators int) {
+	c := newCluster(t, validators, func(_ int, cfg *comet.Config) {
+		cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
+	})
+	client := c.gateway(0)
+	withdrawal := txn.Op{Kind: txn.Withdraw, Service: "pay", Key: txn.NewDatedKey(time.Now())}
+	withdraw := func() (lead time.Duration) {
+		height, results, err := client.Transact(c.ctx, withdrawal)
+		if err != nil {
+			return 0
+		} else if results[0].Code != event.Done {
+			t.Fatalf("the key gets %d", results[0].Code)
 		}
-		c.save(0)
-		withdraw()
-		for _, node := range c.all() {
-			c.skew(node, 48*time.Hour)
-		}
-		for range 2 { // A block forgets at its end.
-			c.until("a block has the new time", func() bool { return withdraw() > time.Hour })
-		}
+		return time.Until(time.UnixMilli(c.blocks(0, height, height)[0].GetTimeUnixMs()))
+	}
+	c.save(0)
+	withdraw()
+	for _, node := range c.all() {
+		c.skew(node, 48*time.Hour)
+	}
+	for range 2 { // A block forgets at its end.
+		c.until("a block has the new time", func() bool { return withdraw() > time.Hour })
 	}
 }

@@ -242,7 +242,9 @@ func hold(e *PairEnd) Finding {
 	case HoldDocument:
 		id, trouble, _ := strings.Cut(e.HoldDetail, ": ")
 		f.Problem = fmt.Sprintf("index %d has waited %v for its document %.64s", e.Head(), held, id)
-		if trouble != "" {
+		if trouble == "no_room" {
+			f.Problem += ", behind other documents of " + f.From
+		} else if trouble != "" {
 			f.Problem += ": " + quote(trouble)
 		}
 		f.Next = fmt.Sprintf("see that %s and %s each run a gateway that can use its store, and that a relay of this "+
