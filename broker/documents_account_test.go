@@ -73,6 +73,16 @@ func (o offices) expectWants(l *brokertest.Ledger, want ...document.Ref) {
 	}
 }
 
+func (o offices) verdicts(block brokertest.Block) (all []event.Verdict) {
+	for verdict, err := range event.Verdicts(block.Events.Verdicts) {
+		if err != nil {
+			o.Fatal(err)
+		}
+		all = append(all, verdict)
+	}
+	return all
+}
+
 // accepting is a worker's vote.
 func accepting(caller string, index uint64, refs ...document.Ref) txn.Op {
 	return txn.Op{
@@ -264,7 +274,8 @@ func TestA2ADocumentOnItsWayCanBePassedOn(t *testing.T) {
 	}
 	o.bring(o.port)
 	o.expect(o.port, forward, event.Full) // Its gateway looked just before.
-	if got := bank.Outcomes()[1]; got.Reason != contract.Executed || !slices.Equal(got.ResultAttachments, []document.Ref{bill}) {
+	got := bank.Outcomes()[1]
+	if got.Reason != contract.Executed || !slices.Equal(got.ResultAttachments, []document.Ref{bill}) {
 		t.Errorf("the vote gave %+v", got)
 	}
 	o.pass(time.Minute)
@@ -313,7 +324,8 @@ func TestA3NoSavedCallOfABurstFails(t *testing.T) {
 	for _, older := range []int{0, 1} {
 		rules := []uint32{0, 0}
 		rules[older] = document.Rules
-		o := founded(t, brokertest.Spec{Name: "port", Rules: rules[0]}, brokertest.Spec{Name: "customs", Rules: rules[1]})
+		o := founded(t, brokertest.Spec{Name: "port", Rules: rules[0]},
+			brokertest.Spec{Name: "customs", Rules: rules[1]})
 		var ops []txn.Op
 		for i := range 300 {
 			ops = append(ops, attaching(fmt.Sprint(i), "customs/echo", several("form", limit.Attachments)...))
@@ -339,11 +351,7 @@ func TestA3AVerdictNamesTheDocumentsThatHaveCome(t *testing.T) {
 	o.exchange()
 	o.customs.Do(o.customs.Arrivals()[1])
 	o.port.Do(txn.Op{Kind: txn.Cancel, Service: broker.Echo, Key: "k"})
-	var named document.Refs
-	for verdict := range event.Verdicts(o.customs.Receive(o.port).Events.Verdicts) {
-		named = verdict.Attachments
-	}
-	if !slices.Equal(named, document.Refs{scan}) {
+	if named := o.verdicts(o.customs.Receive(o.port))[0].Attachments; !slices.Equal(named, document.Refs{scan}) {
 		t.Errorf("the verdict names %v", named)
 	}
 }
@@ -376,9 +384,8 @@ func TestA4ResultsDocumentsThatNeverComeAreFetchedInTurns(t *testing.T) {
 	}
 	o.ask(broker.Echo, o.customs, bill)
 	isFetched := func() bool {
-		wants := o.port.Documents(&ledgerv1.DocumentsRequest{WantsFrom: 1})
-		wants.Wants = append(wants.Wants, o.port.Documents(&ledgerv1.DocumentsRequest{WantsFrom: wants.NextWant}).Wants...)
-		return slices.ContainsFunc(wants.Wants, func(w *ledgerv1.Transfer) bool { return document.ID(w.Id) == bill.ID })
+		later := o.port.Documents(&ledgerv1.DocumentsRequest{WantsFrom: limit.ResultWants}).Wants
+		return slices.ContainsFunc(later, func(w *ledgerv1.Transfer) bool { return document.ID(w.Id) == bill.ID })
 	}
 	if isFetched() || !recordAt(o.port, broker.Echo, bill).Wanted {
 		t.Fatal("the last document does not wait in line")

@@ -152,7 +152,7 @@ func (b *Block) ruleOnAttachedVote(p *pair, m *remark) ruling {
 			switch c := b.copyOf(p.name.To, ref.ID); {
 			case ref.Size > 0:
 			case c.size == 0 && b.isOnItsWay(&c):
-				return ruling{hold: ferryv1.Hold_HOLD_DOCUMENT, result: []byte(ref.ID.String())}
+				return awaitDocument(ref.ID, "")
 			default:
 				m.attachments[i].Size = c.size
 			}
@@ -179,7 +179,9 @@ func (h *handlerContext) unshown() document.Refs {
 	if !u.guarded {
 		return nil
 	}
-	return slices.DeleteFunc(u.ofResult, func(ref document.Ref) bool { return u.shown.Has(ref.ID) || u.refs.Has(ref.ID) })
+	// A callee that has executed the call has fetched the call's own.
+	had := slices.Concat(u.shown, u.refs)
+	return slices.DeleteFunc(u.ofResult, func(ref document.Ref) bool { return had.Has(ref.ID) })
 }
 
 // refsOf returns a handler's attachments with their sizes.

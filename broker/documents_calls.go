@@ -328,7 +328,7 @@ func (b *Block) ruleOnDocuments(p *pair, index uint64) (_ ruling, stops bool) {
 	case !u.unasked:
 	default:
 		if u.failure = b.whyUnwanted(p, u.refs); u.failure == codeNoRoom {
-			return ruling{hold: ferryv1.Hold_HOLD_DOCUMENT, result: []byte(u.refs[0].ID.String() + ": " + u.failure)}, true
+			return awaitDocument(u.refs[0].ID, codeNoRoom), true
 		} else if u.failure == "" {
 			b.askInOrder(p)
 			u, _ = b.use(p, index)
@@ -341,11 +341,15 @@ func (b *Block) ruleOnDocuments(p *pair, index uint64) (_ ruling, stops bool) {
 	if w.guarded && b.copyOf(w.service, w.ID).erasure > 0 {
 		return ruling{reason: contract.Failed, result: []byte(codeErased)}, true
 	}
-	detail := w.ID.String()
-	if w.trouble != "" {
-		detail += ": " + w.trouble
+	return awaitDocument(w.ID, w.trouble), true
+}
+
+func awaitDocument(id document.ID, trouble string) ruling {
+	detail := id.String()
+	if trouble != "" {
+		detail += ": " + trouble
 	}
-	return ruling{hold: ferryv1.Hold_HOLD_DOCUMENT, result: []byte(detail)}, true
+	return ruling{hold: ferryv1.Hold_HOLD_DOCUMENT, result: []byte(detail)}
 }
 
 // awaitVote is the hold of a worker's call.

@@ -44,7 +44,7 @@ func newPaperwork(t *testing.T, seed uint64, rules uint32) *paperwork {
 	}
 	p.offices = newOfficesUnder(t, rules, nil, map[string]contract.Contract{"mirror": {
 		ReadsAttachments: true,
-		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+		Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) {
 			for _, ref := range p.refs {
 				if p.IntN(len(p.refs)) < 3 {
 					_ = ctx.Attach(contract.Attachment{ID: ref.ID.String()}) // The service may not have it.
@@ -137,7 +137,7 @@ func (p *paperwork) checkCustoms(block brokertest.Block) {
 			p.Fatalf("%v came %v after the last call", e, p.lived-p.ended[e.Service+e.Id])
 		}
 	}
-	for verdict := range event.Verdicts(block.Events.Verdicts) {
+	for _, verdict := range p.verdicts(block) {
 		for _, ref := range slices.Concat(verdict.Attachments, verdict.ResultAttachments) {
 			if p.ended[verdict.Pair.To+ref.ID.String()] = p.lived; !recordAt(p.customs, verdict.Pair.To, ref).Held {
 				p.Fatalf("the verdict %+v names a document that its service lacks", verdict)
@@ -176,7 +176,8 @@ func (p *paperwork) step(guarded bool) {
 	}
 	p.block(p.port, append(p.chores(p.port), p.call(), p.call())...)
 	p.block(p.customs, p.chores(p.customs)...)
-	p.block(p.all[2], append(p.chores(p.all[2]), attaching(fmt.Sprint(p.IntN(1e9)), "customs/echo", p.someRefs()...))...)
+	ops := p.chores(p.all[2])
+	p.block(p.all[2], append(ops, attaching(fmt.Sprint(p.IntN(1e9)), "customs/echo", p.someRefs()...))...)
 }
 
 // Half of the histories begin under rules 7, and change them with transfers under way.
@@ -223,7 +224,8 @@ func (p *paperwork) finish() {
 		p.Errorf("%d of %d calls have outcomes", outcomes, p.saved)
 	}
 	for _, l := range p.all {
-		if left := l.Documents(&ledgerv1.DocumentsRequest{Transferring: true}).Transferring; left != nil || l.View().Due() {
+		left := l.Documents(&ledgerv1.DocumentsRequest{Transferring: true}).Transferring
+		if left != nil || l.View().Due() {
 			p.Errorf("%s has work left, or transfers with %v", l.Name, left)
 		}
 		for _, ref := range p.refs {

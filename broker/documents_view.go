@@ -100,7 +100,7 @@ func (v *View) documentTroubles() map[string]string {
 		first, _ := v.link(waiting, v.ends(waiting).first)
 		// Room that documents on their way have is no trouble, unless they have one.
 		if w := decodeWant(0, first.item); w.Size > room+v.charge(r.peer).coming && troubles[w.service] == "" {
-			troubles[w.service] = w.describe("its sender's quota is used up: raise that, or erase some of its documents")
+			troubles[w.service] = w.describe("its sender's quota is used up: raise that, or erase some documents")
 		}
 	}
 	return troubles

@@ -310,7 +310,8 @@ func (b *Block) takeArrival(p *pair, w *want) {
 		b.stirLines()
 	}
 	if !w.ofResult {
-		if u.wants = slices.DeleteFunc(u.wants, func(number uint64) bool { return number == w.number }); len(u.wants) == 0 {
+		u.wants = slices.DeleteFunc(u.wants, func(number uint64) bool { return number == w.number })
+		if len(u.wants) == 0 {
 			b.setAwaiting(p, w.index, false)
 		}
 	}

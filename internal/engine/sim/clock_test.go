@@ -37,7 +37,8 @@ func TestR24NeitherALeapNorAWrongStartForgetsAKey(t *testing.T) {
 	expectKept := func(after string) {
 		for range 2 { // A block forgets at its end.
 			f.offer(c, f.gateway, withdrawal)
-			for batch := range event.Results(advance(t, c).GetResults()) {
+			for batch, err := range event.Results(advance(t, c).GetResults()) {
+				must(t, err)
 				if code := batch.Results[0].Code; code != event.Done {
 					t.Fatalf("after %s the key gets %d", after, code)
 				}

@@ -71,7 +71,7 @@ Your name stays yours, with its counters.`,
 	})
 }
 
-// drained returns nil once no call, leg or transfer between a retiring member and its peers is open, and none can be saved.
+// drained returns nil once nothing between a retiring member and its peers is open or on its way, and nothing can be.
 func (s *session) drained(ctx context.Context, name string, without []string) error {
 	key, err := signer.Load(s.layout().RecordKey(name))
 	if err != nil {
