@@ -164,8 +164,8 @@ func (w *walk) glance(height uint64, isWorthReading, hasStrange bool) (evidence,
 }
 
 // heights yields those after one of which the folder has any object, from the last down. A node does not read what too
-// few stores have to prove anything, unless it is near, and takes the last height of such a folder for all of it. So one
-// faulty node's store costs it a bounded time.
+// few stores have to prove anything, unless it is near, and takes the last height of such a folder for all of it. So
+// one faulty node's store costs it a bounded time.
 func (w *walk) heights(after uint64, failure *error) iter.Seq2[uint64, bool] {
 	const near = 4
 	return func(yield func(uint64, bool) bool) {

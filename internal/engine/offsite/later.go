@@ -78,7 +78,7 @@ func (r *Reader) overlooked(by generation.Generation) (uint64, error) {
 }
 
 // attestsOtherThan reports whether the folder has another block of a generation's base. A reseating takes the place of
-// the first block that its data lacked. Copies alone do not count, since validators that disagreed have left two results.
+// the first block that its data lacked. Copies alone do not count, since a dispute leaves two results.
 func (w *walk) attestsOtherThan(g generation.Generation) (bool, error) {
 	for _, height := range []uint64{g.Height, g.Height + 1} {
 		ofSeats, others, err := w.exhibits(height)

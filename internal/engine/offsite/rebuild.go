@@ -316,8 +316,8 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	return ErrNotOffSite, nil
 }
 
-// wasCopiedFirst reports whether the validators copied the last block before they signed it. That takes the word of more
-// seats than may lie, or of all that have left its writes.
+// wasCopiedFirst reports whether the validators copied the last block before they signed it. That takes the word of
+// more seats than may lie, or of all that have left its writes.
 func (b *rebuilding) wasCopiedFirst() (_ bool, failure error) {
 	w, commitment := b.walk(b.lineage[0]), event.CommitmentOf(b.last)
 	var before []identity.PublicKey

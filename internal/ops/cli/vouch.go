@@ -57,7 +57,7 @@ the --generation that it prints. It refuses data that lacks a block of the archi
 	}
 	generationFlag(cmd, &named)
 	oldValidatorsFlags(cmd, &old)
-	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up the blocks that the archive has and this data lacks")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "give up the archive's blocks that this data lacks")
 	return cmd
 }
 
