@@ -191,10 +191,16 @@ func (c *Client) Download(ctx context.Context, service, id string, to io.Writer)
 }
 
 // Erase destroys a service's copy of a document for good. It is refused with the cause IN_USE while a call that has the
-// document is open. It is safe to repeat.
+// document is open. It is safe to repeat. After an attempt that went unanswered, any error matches ErrUnknown, even a
+// refusal: that attempt may still succeed.
 func (c *Client) Erase(ctx context.Context, service, id string) (*ferryv1.Erasure, error) {
-	res, err := askOfDocuments(ctx, c, &ferryv1.EraseRequest{Service: service, Id: id}, documentService.Erase)
-	return res.GetErasure(), err
+	var attempts doubt
+	res, err := askOfDocuments(ctx, c, &ferryv1.EraseRequest{Service: service, Id: id},
+		func(s documentService, ctx context.Context, req *ferryv1.EraseRequest) (*ferryv1.EraseResponse, error) {
+			res, err := s.Erase(ctx, req)
+			return res, attempts.note(err)
+		})
+	return res.GetErasure(), attempts.qualify(err)
 }
 
 // ListErasures yields a service's, oldest first. It ends after any error.

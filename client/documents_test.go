@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -35,5 +36,29 @@ func TestAGatewayThatIsBehindCannotDenyAResultsDocument(t *testing.T) {
 	c.hear(4)
 	if described, err := c.Describe(t.Context(), "", "id"); described.GetSize() != 1 {
 		t.Errorf("the document that block 4 named is %v: %v", described, err)
+	}
+}
+
+// doubtfulKeeper leaves its first erasure unanswered, and refuses the others.
+type doubtfulKeeper struct {
+	documentService
+	asked *int
+}
+
+func (g doubtfulKeeper) Erase(context.Context, *ferryv1.EraseRequest) (*ferryv1.EraseResponse, error) {
+	if *g.asked++; *g.asked == 1 {
+		return nil, cause.Error(cause.Unanswered("the node has stopped"))
+	}
+	return nil, cause.Error(cause.Final(ferryv1.Cause_CAUSE_IN_USE, "a call that has the document is open"))
+}
+
+func TestAnErasureIsNotPassedOffAsRefusedWhileAnAttemptIsUnanswered(t *testing.T) {
+	c := &Client{ctx: t.Context(), patience: time.Minute}
+	c.documents.Set = failover.NewSet(failover.Link{Documents: doubtfulKeeper{asked: new(int)}, Conn: talkative{}})
+	for _, unknown := range []bool{true, false} {
+		_, err := c.Erase(t.Context(), "", "id")
+		if !hasCause(err, ferryv1.Cause_CAUSE_IN_USE) || errors.Is(err, ErrUnknown) != unknown {
+			t.Errorf("the error is %v", err)
+		}
 	}
 }

@@ -88,7 +88,8 @@ func TestA3ACallThatWaitsForADocumentIsShownAndRolledBack(t *testing.T) {
 	w := start(t, nil)
 	id := strings.TrimSpace(w.OK("document", "put", "port/echo", w.file("bill", random(100))))
 	w.Expect("call port/echo customs/echo --attach id:"+id, 0, "executed")
-	w.Must(os.RemoveAll(w.store("port")))
+	w.rot(w.parts("port")[0])
+	w.Must(os.Remove(w.parts("customs")[0]))
 	call := "call port/echo customs/echo --attach id:" + id
 	w.Expect(call+" --key stuck --detach", 0, "saved")
 	w.Eventually("trace stuck", "for its document "+id, "cannot read the document from its store")

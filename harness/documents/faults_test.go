@@ -2,6 +2,7 @@ package documents_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"net/http"
@@ -26,6 +27,16 @@ func (w *world) parts(ledger string) []string {
 	parts, _ := filepath.Glob(filepath.Join(w.store(ledger), "echo", "*",
 		"[0-9]*.????????????????????????????????????????????????????????????????"))
 	return parts
+}
+
+// rot flips a file's first byte as a disk would, which no listing shows. Doing it again mends the file.
+func (w *world) rot(path string) {
+	info, err := os.Stat(path)
+	w.Must(err)
+	content, err := os.ReadFile(path)
+	w.Must(err)
+	content[0] ^= 0xff
+	w.Must(errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime())))
 }
 
 func TestA3ATransferGoesOnThroughTheLossOfEachProcessOnItsPath(t *testing.T) {
@@ -69,7 +80,7 @@ func TestA3DamagedBytesAreNeverServedOrTaken(t *testing.T) {
 	w := start(t, nil)
 	content := random(100)
 	attachments := w.upload(w.port, content)
-	w.Must(os.WriteFile(w.parts("port")[0], random(100), 0o600))
+	w.rot(w.parts("port")[0])
 	_, err := w.port.Download(w.Ctx, "echo", attachments[0].Id, io.Discard)
 	w.expectRefusal(err, ferryv1.Cause_CAUSE_HISTORY_LOST)
 	call := client.Call{From: "echo", To: "customs/echo", Attachments: attachments, Timeout: 2 * time.Second}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -129,5 +130,56 @@ func TestABadUploadIsRefusedAndACutOneIsResumed(t *testing.T) {
 	c.expect(200, "DELETE", "/documents/"+id+"?service=echo", nil)
 	if c.expect(410, "PUT", path, content); c.holders(c.store("port"), content) != nil {
 		t.Error("an upload that is repeated after the erasure leaves the bytes")
+	}
+}
+
+// beginUpload sends the beginning of a body, and tells the answer's status, or zero if there is none.
+func (c curl) beginUpload(path string, beginning []byte) (feed *io.PipeWriter, answered <-chan int) {
+	body, feed := io.Pipe()
+	c.Cleanup(func() { feed.CloseWithError(io.ErrClosedPipe) })
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if res, err := c.try("PUT", path, body, 0); err == nil {
+			status <- res.StatusCode
+			_ = res.Body.Close()
+		}
+	}()
+	_, err := feed.Write(beginning)
+	c.Must(err)
+	return feed, status
+}
+
+func TestAnUploadIsKnownByItsSecretAlone(t *testing.T) {
+	t.Parallel()
+	c := curl{world: start(t, nil)}
+	bare, content := "/documents?service=echo&upload="+rand.Text(), random(2*mib)
+	feed, _ := c.beginUpload(bare+"&name=bill.pdf", content[:mib+mib/2])
+	c.Until("a part is stored", func() bool { return c.parts("port") != nil })
+	feed.CloseWithError(io.ErrClosedPipe)
+	if answer, _ := c.expect(200, "GET", bare, nil); !strings.Contains(answer, fmt.Sprint(mib)) {
+		t.Errorf("with one part stored, the answer is %s", answer)
+	}
+	c.expect(400, "PUT", bare+"&name=invoice.pdf", random(100))
+	answer, _ := c.expect(200, "PUT", fmt.Sprint(bare, "&name=bill.pdf&offset=", mib), content[mib:])
+	c.expectContent(c.port, idPattern.FindString(answer), content)
+}
+
+func TestAnUploadEndsWithItsToken(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	w.OK("admin", "token", "create", "port", "clerk", "--services", "echo")
+	clerk, err := identity.LoadToken(w.Layout.Token("port", "clerk"))
+	w.Must(err)
+	_, answered := curl{w, 0, clerk}.beginUpload("/documents?service=echo", random(mib+mib/2))
+	w.Until("a part is stored", func() bool { return w.parts("port") != nil })
+	w.OK("admin", "token", "remove", "port", "clerk")
+	select {
+	case status := <-answered:
+		if status != http.StatusUnauthorized || w.parts("port") != nil {
+			t.Errorf("the upload gets %d, and leaves %v", status, w.parts("port"))
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the upload goes on")
 	}
 }

@@ -2,18 +2,21 @@ package documents_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // sweepADayLater returns once port's store has nothing loose.
@@ -80,10 +83,7 @@ func TestA5AnErasureSurvivesABackupThatIsCopiedOverTheStore(t *testing.T) {
 	w.replace(backup, w.store("port"))
 	_, err := w.port.Erase(w.Ctx, "echo", id)
 	w.Must(err)
-	w.Until("the store notes the erasure as done", func() bool {
-		_, err := os.Stat(filepath.Join(w.store("port"), "~erasures", "done"))
-		return err == nil
-	})
+	w.Until("the store notes the erasure as done", w.erasedThrough(1))
 	w.Stop("port.gateway0", "port.gateway1")
 	w.Must(exec.Command("cp", "-r", backup+"/.", w.store("port")).Run())
 	w.Start("port.gateway0", "port.gateway1")
@@ -95,6 +95,7 @@ func TestPlainHTTPRefusesWhatItWouldMisread(t *testing.T) {
 	c := curl{world: start(t, nil)}
 	// `curl -C 5 -T` sends only the rest of the file.
 	c.expect(400, "PUT", "/documents?service=echo", random(5), "Content-Range", "bytes 5-9/10")
+	c.expect(400, "PUT", "/documents?service=echo", random(5), "Content-Encoding", "gzip")
 	c.expect(400, "PUT", "/documents?service=echo&name=100%.pdf", random(5))
 	c.expect(400, "PUT", "/documents?service=echo&sha256="+strings.Repeat("0", 64)+";name=a", random(5))
 }
@@ -110,23 +111,132 @@ func TestPlainHTTPGivesTheReasonWhyADownloadCannotBegin(t *testing.T) {
 	}
 }
 
-func TestADocumentThatNeverArrivedCanBeSentAgainADayLater(t *testing.T) {
+// lastPart is that of a document of two parts or more, of which the ledger's echo has no other.
+func (w *world) lastPart(ledger string) string { return slices.Max(w.parts(ledger)) }
+
+func TestADocumentThatNeverArrivedLeavesNothingAndCanBeSentAgain(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
-	call := client.Call{From: "echo", To: "port/echo", Key: "cut", Attachments: w.upload(w.customs, random(100))}
-	part := w.parts("customs")[0]
-	w.Must(os.Rename(part, part+".away"))
+	content := random(2*mib + 100)
+	call := client.Call{From: "echo", To: "port/echo", Key: "cut", Attachments: w.upload(w.customs, content)}
+	w.rot(w.lastPart("customs"))
 	_, err := w.customs.Send(w.Ctx, call)
 	w.Must(err)
-	w.Eventually("trace cut", "cannot read the document from its store")
+	w.Until("the sound parts have come", func() bool { return len(w.parts("port")) == 2 })
 	w.OK("cancel", "customs/echo", "cut")
-	w.Eventually("trace cut", "cancelled")
-	w.Must(os.Rename(part+".away", part))
+	w.Until("port keeps none of them", func() bool { return w.parts("port") == nil })
+	w.rot(w.lastPart("customs"))
 	w.sweepADayLater()
 	call.Key = "again"
 	status, err := w.customs.Call(w.Ctx, call)
 	if w.Must(err); status.Reason != 0 {
-		err = fmt.Errorf("the call is rolled back with %q", status.Result)
+		t.Fatalf("the call is rolled back with %q", status.Result)
 	}
-	openbug.Shows(t, "A document whose call ended before it arrived is barred from that service a day later", err)
+	w.sweepADayLater()
+	w.expectContent(w.port, call.Attachments[0].Id, content)
+	_, err = w.port.Erase(w.Ctx, "echo", call.Attachments[0].Id)
+	if w.Must(err); w.parts("port") != nil {
+		t.Errorf("the erasure leaves %v", w.parts("port"))
+	}
+}
+
+func TestA5AFoldersNameErasesNothing(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	content := random(100)
+	id := w.send("k", content)
+	_, err := w.port.Erase(w.Ctx, "echo", filepath.Base(filepath.Dir(w.parts("port")[0])))
+	w.expectRefusal(err, ferryv1.Cause_CAUSE_NOT_FOUND)
+	w.expectContent(w.port, id, content)
+}
+
+func TestA5AnErasureFindsADocumentWhoseHeadIsLost(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	content := random(mib + 100)
+	id := w.send("k", content)
+	w.sweepADayLater()
+	w.Must(os.Remove(filepath.Join(w.store("port"), "echo", id, "head")))
+	_, err := w.port.Erase(w.Ctx, "echo", id)
+	if w.Must(err); w.parts("port") != nil {
+		t.Errorf("the erasure leaves %v", w.parts("port"))
+	}
+}
+
+func TestA5AnUploadThatGoesOnAfterItsErasureLeavesNothing(t *testing.T) {
+	t.Parallel()
+	c := curl{world: start(t, nil)}
+	path, content := "/documents?service=echo&upload="+rand.Text(), random(3*mib)
+	feed, answered := c.beginUpload(path, content[:mib])
+	c.Until("a part is stored", func() bool { return c.parts("port") != nil })
+	c.gateway = 1
+	id := c.put(path, content)
+	c.expect(200, "DELETE", "/documents/"+id+"?service=echo", nil)
+	c.Until("the store notes the erasure as done", c.erasedThrough(1))
+	_, err := feed.Write(content[mib : 2*mib+mib/2])
+	c.Must(err)
+	c.Until("the slow gateway writes a part", func() bool { return c.parts("port") != nil })
+	feed.CloseWithError(io.ErrClosedPipe)
+	<-answered
+	c.Until("it has erased that again", func() bool { return c.parts("port") == nil })
+}
+
+// erasedThrough reports whether port's store has a bookmark at an entry of the log, and no other.
+func (w *world) erasedThrough(number int) func() bool {
+	return func() bool {
+		bookmarks, _ := os.ReadDir(filepath.Join(w.store("port"), "~erasures", "through"))
+		return len(bookmarks) == 1 && strings.HasPrefix(bookmarks[0].Name(), fmt.Sprintf("%020d.", number))
+	}
+}
+
+func TestA2NoCallIsSavedWithADocumentThatTheStoreHasLostOrDamaged(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	for harm, do := range map[string]func(head, part string) error{
+		"a lost head": func(head, _ string) error { return os.Remove(head) },
+		"a lost part": func(_, part string) error { return os.Remove(part) },
+		"a part that is written over": func(_, part string) error {
+			return errors.Join(os.WriteFile(part, random(100), 0o600),
+				os.Chtimes(part, time.Time{}, time.Now().Add(time.Second)))
+		},
+	} {
+		content := random(100)
+		id := w.send(harm, content)
+		w.Must(do(filepath.Join(w.store("port"), "echo", id, "head"), w.holders(w.store("port"), content)[0]))
+		_, err := w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/echo",
+			Attachments: []*client.Attachment{{Id: id}}})
+		w.Log("with", harm)
+		w.expectRefusal(err, ferryv1.Cause_CAUSE_NOT_FOUND)
+	}
+}
+
+func TestA3ADocumentThatIsSentAgainMendsTheReceiversCopy(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	content := random(2*mib + 100)
+	id := w.send("k", content)
+	w.rot(w.lastPart("customs"))
+	w.expectEnd(client.Call{From: "echo", To: "customs/echo", Attachments: []*client.Attachment{{Id: id}}}, 0, "")
+	w.expectContent(w.customs, id, content)
+}
+
+func TestAProofWaitsForTheSaltOfAResultsDocument(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	permit := w.file("permit", random(100))
+	id := strings.TrimSpace(w.OK("document", "put", "customs/desk", permit))
+	part, err := filepath.Glob(filepath.Join(w.store("customs"), "desk", "*", "0.*"))
+	w.Must(err)
+	w.rot(part[0])
+	w.work(false, func(*ferryv1.Offer) client.Vote { return client.Vote{Attachments: []*client.Attachment{{Id: id}}} })
+	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Key: "k"}, 0, "")
+	_, err = w.Link("port", w.Token("port")).Prove(w.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "k"})
+	if err == nil || !strings.Contains(err.Error(), id) {
+		t.Fatalf("while the document is on its way, a proof gets %v", err)
+	}
+	w.rot(part[0])
+	proof := filepath.Join(t.TempDir(), "proof")
+	w.OK("proof", "port/echo", "k", "--out", proof)
+	w.OK("document", "erase", "port/echo", id)
+	w.OK("verify", proof, "--attachment", permit)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -45,6 +46,12 @@ func (g forDocuments) Submit(ctx context.Context, op txn.Op) submit.Reply {
 }
 
 func (g forDocuments) Registry() *registry.Registry { return g.access.Load().registry }
+
+func (g forDocuments) LedgerTime() time.Time { return time.UnixMilli(g.feed.LedgerTimeMs()) }
+
+func (g forDocuments) Granted(ctx context.Context) error { return goodAfter(ctx, g.level) }
+
+func (forDocuments) Interrupt(ctx context.Context) { interrupt(ctx) }
 
 // attach gives an operation one list of attachments for each of a request's.
 func attach(op *txn.Op, named ...[]*ferryv1.Attachment) *ferryv1.Failure {

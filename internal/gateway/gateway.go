@@ -31,7 +31,6 @@ import (
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
-	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -52,8 +51,8 @@ type Config struct {
 	Front    front.Options
 	// Logins is nil if the gateway takes only secrets.
 	Logins *login.Checker
-	// Documents is nil if the member has no store for them.
-	Documents blob.Store
+	// Documents is the member's store for them.
+	Documents documents.Store
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits submit.Limits
 	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
@@ -129,7 +128,8 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	g.verdicts.Follow = g.followReceipts
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
 	g.documents = documents.New(forDocuments{g, new(submit.Usage)}, documents.Config{
-		Ledger: g.name, Store: cfg.Documents, Nodes: cfg.Nodes, Key: cfg.Key, Logger: log, Metrics: cfg.Metrics,
+		Network: g.network, Ledger: g.name, Store: cfg.Documents, Nodes: cfg.Nodes, Key: cfg.Key, Logger: log,
+		Metrics: cfg.Metrics,
 	})
 	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
 	g.awaited.Limit = maxAwaitedBytes
@@ -157,7 +157,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
 	g := newGateway(cfg, client, log)
-	g.witness = cfg.Witness
+	g.witness, server.Trouble = cfg.Witness, g.documents.Trouble
 	g.ready = func(ready bool) {
 		server.SetServing(ready && g.access.Load() != nil)
 		if cfg.Ready != nil {

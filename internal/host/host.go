@@ -89,6 +89,8 @@ type Config struct {
 	Bottlenecks func() []*ledgerv1.TroubleReport
 	// Current, if set, fails if another node may have taken this one's place. It is asked before a call is denied.
 	Current func(context.Context) error
+	// Generation is the name of the history that the node follows, if its engine has those.
+	Generation string
 	// FenceObstacle, if set, says why the node could not sign under rules that fence its ledger, or is "".
 	FenceObstacle func() string
 	// Validators, if set, says which validator keys this node holds.

@@ -325,7 +325,7 @@ func (s service) Documents(_ context.Context, request *ledgerv1.DocumentsRequest
 		if err != nil {
 			return nil, refuseRead(err)
 		}
-		response.Height = r.height
+		response.Height, response.Generation = r.height, s.config.Generation
 		return response, nil
 	})
 }

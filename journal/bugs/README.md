@@ -60,9 +60,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
 - [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
 - [backup-obeys-a-former-admin](backup-obeys-a-former-admin.md): A backup obeyed an admin who had since been replaced.
+- [backup-over-the-store-keeps-erased-documents](backup-over-the-store-keeps-erased-documents.md): A backup that was copied over the store kept erased documents for a day.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [bare-mount-point-spoils-the-archive](bare-mount-point-spoils-the-archive.md): Six seconds of a bare mount point spoiled the archive.
+- [bare-mount-point-swallows-documents](bare-mount-point-swallows-documents.md): A dropped mount swallowed the documents of executed calls.
 - [batch-of-payments-is-stalled-by-its-own-commits](batch-of-payments-is-stalled-by-its-own-commits.md): A batch's own commits stalled the next payment.
 - [booted-ledger-waits-for-peer-that-moved](booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
@@ -75,6 +77,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [busy-queries-are-all-answered-too-late](busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
 - [busy-worker-hides-a-stalled-pair](busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
+- [call-is-saved-with-a-lost-document](call-is-saved-with-a-lost-document.md): A call was saved with a document that the store had lost.
 - [call-stalls-behind-a-void-vote](call-stalls-behind-a-void-vote.md): A call stalled while it waited for a void `Vote`.
 - [call-stalls-behind-an-earlier-streams-vote](call-stalls-behind-an-earlier-streams-vote.md): A call stalled while it waited for an earlier stream's `Vote`.
 - [call-stays-timed-after-its-stream-has-ended](call-stays-timed-after-its-stream-has-ended.md): A call stayed timed after its stream had ended.
@@ -109,6 +112,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
 - [complete-prepares-a-leg-and-says-it-failed](complete-prepares-a-leg-and-says-it-failed.md): A completion prepared a leg, and was reported as void.
 - [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
+- [compressed-upload-arrives-as-gzip](compressed-upload-arrives-as-gzip.md): A compressed upload arrived as gzip's bytes.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
 - [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.
 - [console-blames-the-wrong-step](console-blames-the-wrong-step.md): The console blamed a worker for an outage.
@@ -128,6 +132,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
 - [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
 - [cut-state-file-crashes-the-webhook-connector](cut-state-file-crashes-the-webhook-connector.md): A state file that was cut short crashed the webhook connector.
+- [cut-upload-is-told-that-nothing-is-stored](cut-upload-is-told-that-nothing-is-stored.md): A cut upload was told that nothing was stored.
 - [damaged-block-fails-other-look-ups](damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
@@ -183,6 +188,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
 - [ended-streams-swamp-their-gateway](ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
 - [endorsement-outlives-its-subject](endorsement-outlives-its-subject.md): An endorsement admitted a retired member, or a replaced record key.
+- [erasure-misses-a-document-with-no-head](erasure-misses-a-document-with-no-head.md): An erasure left the content of a document whose head was lost.
 - [error-inside-a-200-passes-for-an-empty-listing](error-inside-a-200-passes-for-an-empty-listing.md): An error inside a 200 passed for an empty listing, so a recovery stopped nobody.
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
@@ -219,6 +225,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
+- [folders-name-destroys-a-document](folders-name-destroys-a-document.md): Naming an upload's folder as an ID destroyed its document.
 - [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
@@ -248,6 +255,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
 - [held-call-passes-for-a-halt](held-call-passes-for-a-halt.md): A held call made its ledger look halted.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
+- [held-object-stops-later-erasures](held-object-stops-later-erasures.md): One held object stopped all later erasures.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
 - [history-is-served-with-a-former-root](history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
@@ -421,6 +429,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-gate-passes-for-a-quorum](one-gate-passes-for-a-quorum.md): One gate of a restored ledger passed for a quorum.
+- [one-gateways-clock-sweeps-fresh-uploads](one-gateways-clock-sweeps-fresh-uploads.md): One gateway's wrong clock swept fresh uploads.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
@@ -485,6 +494,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [postgres-test-server-takes-a-minute-to-start](postgres-test-server-takes-a-minute-to-start.md): A test's PostgreSQL server took a minute to start.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
+- [proof-lacks-a-late-documents-salt](proof-lacks-a-late-documents-salt.md): A proof lacked the salt of a result's document that was on its way.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
 - [proposer-passes-by-the-ration-of-records](proposer-passes-by-the-ration-of-records.md): A proposer could pass by the ration on members' records.
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
@@ -525,9 +535,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-call-commits-with-no-mismatch](refused-call-commits-with-no-mismatch.md): After a failover, a call that the app had refused committed with no mismatch.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
 - [refused-copy-drags-its-app-to-a-hung-gateway](refused-copy-drags-its-app-to-a-hung-gateway.md): A refused copy dragged its app to a hung gateway.
+- [refused-erasure-takes-effect-later](refused-erasure-takes-effect-later.md): An erasure that was reported as refused took effect later.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
 - [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.
 - [relay-reads-exhaust-source-memory](relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
 - [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
@@ -568,6 +580,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
 - [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
+- [resent-document-runs-on-a-damaged-copy](resent-document-runs-on-a-damaged-copy.md): A document that was sent again was executed on a damaged copy.
 - [reset-all-gives-a-call-a-random-key](reset-all-gives-a-call-a-random-key.md): An app's `RESET ALL` gave its call a random key.
 - [reset-stalls-the-first-call-of-a-run](reset-stalls-the-first-call-of-a-run.md): One broken connection stalls the first call of a long run.
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
@@ -781,6 +794,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
 - [unchecked-seam-stops-live-calls](unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
+- [unfinished-transfers-fill-the-store](unfinished-transfers-fill-the-store.md): Transfers that never finished filled the store, and barred their IDs.
 - [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
@@ -793,6 +807,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
+- [upload-outlasts-its-token](upload-outlasts-its-token.md): An upload went on after its token was removed.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
@@ -817,6 +832,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [waived-rollback-leaves-its-service-resting](waived-rollback-leaves-its-service-resting.md): A service rested on after its deal's `Rollback` was waived.
+- [wants-swamp-the-gateway](wants-swamp-the-gateway.md): Documents that never came swamped the gateway.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
 - [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.

@@ -198,7 +198,7 @@ func (n *node) openHost() (err error) {
 	n.host, err = host.New(host.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Engine: Name, Broker: executor.broker, Verifiers: cfg.Verifiers,
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
-		History: past, FirstValidators: cfg.Genesis.Root,
+		History: past, FirstValidators: cfg.Genesis.Root, Generation: cfg.generation.String(),
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:       cfg.Metrics,
 		Validators:    n.heldValidators,

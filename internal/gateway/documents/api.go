@@ -29,7 +29,7 @@ func (k *Keeper) serviceOf(ctx context.Context, name string) (string, error) {
 	case k.gateway.Registry().InForce().Rules < document.Rules:
 		return "", invalid("documents need rules %d: ask the admin of %s to run `ferry admin upgrade`", document.Rules,
 			k.Ledger)
-	case k.Store == nil:
+	case k.store == nil:
 		return "", invalid("%s", k.noStore())
 	}
 	return service.Name, nil
@@ -169,10 +169,20 @@ func (k *Keeper) Erase(ctx context.Context, req *ferryv1.EraseRequest) (*ferryv1
 		return nil, k.explain(err)
 	}
 	erasure, err := k.logErasure(ctx, name)
-	if err == nil {
-		err = k.shelf.wipe(ctx, name)
+	if err != nil {
+		return nil, k.explain(err)
 	}
-	return &ferryv1.EraseResponse{Erasure: erasure}, k.explain(err)
+	if unwiped, _ := k.wipeOrOwe(ctx, name, new(search)); unwiped != nil {
+		return nil, cause.Error(unfinished(unwiped))
+	}
+	return &ferryv1.EraseResponse{Erasure: erasure}, nil
+}
+
+// unfinished is for an erasure that the ledger has logged, which no answer may pass off as refused.
+func unfinished(err error) *ferryv1.Failure {
+	failure := cause.Unanswered(cause.Invalid("the erasure is logged, and is not done yet: %.300v", err).Message)
+	failure.RetryAfterMs = 1000
+	return failure
 }
 
 func (k *Keeper) logErasure(ctx context.Context, name copyName) (*ferryv1.Erasure, error) {
@@ -182,20 +192,23 @@ func (k *Keeper) logErasure(ctx context.Context, name copyName) (*ferryv1.Erasur
 	}
 	// A mistyped ID must not pass for an erasure.
 	if !record.Held && !record.Wanted {
-		stored, errParts := k.Store.List(ctx, name.folderName())
-		erased, errTombstone := k.shelf.has(ctx, name.tombstone())
-		if err := errors.Join(errParts, errTombstone); err != nil {
+		if known, err := k.shelf.knows(ctx, name); err != nil {
 			return nil, err
-		} else if len(stored) == 0 && !erased {
+		} else if !known {
 			return nil, name.notFound()
 		}
+	}
+	if err := k.store.hold(ctx); err != nil && !isFull(err) {
+		return nil, err
 	}
 	op := txn.Op{Kind: txn.Document, Action: txn.Erase, Service: name.service, Body: name.id[:]}
 	if failure := k.gateway.Submit(ctx, op).Failure; failure != nil {
 		return nil, failed(failure)
 	}
-	record, err = k.record(ctx, name)
-	return record.GetErasure(), err
+	if record, err = k.record(ctx, name); err != nil {
+		return nil, failed(unfinished(err))
+	}
+	return record.Erasure, nil
 }
 
 // ListErasures implements the API.
@@ -206,9 +219,9 @@ func (k *Keeper) ListErasures(
 	if err != nil {
 		return nil, k.explain(err)
 	}
-	log, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: max(req.From, 1)})
-	if failure != nil {
-		return nil, cause.Error(failure)
+	log, err := k.read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: max(req.From, 1)})
+	if err != nil {
+		return nil, k.explain(err)
 	}
 	page := new(ferryv1.ListErasuresResponse)
 	for _, e := range log.Erasures {
@@ -222,9 +235,10 @@ func (k *Keeper) ListErasures(
 	return page, nil
 }
 
-// Salts returns those of a service's documents that are not erased, by ID.
+// Salts returns those of a service's documents that are not erased, by ID. It fails while one is on its way, since a
+// proof that lacks its salt could not prove it.
 func (k *Keeper) Salts(ctx context.Context, service string, refs document.Refs) (map[string][]byte, error) {
-	if k.Store == nil || len(refs) == 0 {
+	if k.store == nil || len(refs) == 0 {
 		return nil, nil
 	}
 	salts := map[string][]byte{}
@@ -234,9 +248,12 @@ func (k *Keeper) Salts(ctx context.Context, service string, refs document.Refs) 
 			salts[ref.ID.String()] = h.describe().Salt
 		case errors.Is(err, errErased) || errors.Is(err, errDamaged):
 		default:
-			// The outcome can be proven before its result's documents have come.
-			if known, _ := errors.AsType[failureError](err); known.GetCause() != ferryv1.Cause_CAUSE_NOT_SETTLED &&
-				known.GetCause() != ferryv1.Cause_CAUSE_NOT_FOUND {
+			switch known, _ := errors.AsType[failureError](err); known.GetCause() {
+			case ferryv1.Cause_CAUSE_NOT_FOUND:
+			case ferryv1.Cause_CAUSE_NOT_SETTLED:
+				return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, arrivalPoll, fmt.Sprintf(
+					"the proof waits for document %s, which is on its way; erase that to do without it", ref.ID)))
+			default:
 				return nil, k.explain(err)
 			}
 		}

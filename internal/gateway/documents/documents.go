@@ -11,9 +11,9 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -38,10 +38,8 @@ const (
 	maxAppTransfers = 64
 	// maxLoans bounds the errands in progress.
 	maxLoans = 64
-	// rememberedSizes spare a call the read of its document's head.
-	rememberedSizes = 1 << 14
-	// storeWait bounds one request to the store.
-	storeWait = 30 * time.Second
+	// storeWait bounds one request to the store, and bulkWait one that covers many objects.
+	storeWait, bulkWait = 30 * time.Second, 30 * time.Minute
 	// Pauses after a failure double between these bounds.
 	firstRetry, lastRetry = 10 * time.Millisecond, 5 * time.Second
 )
@@ -56,41 +54,61 @@ type Gateway interface {
 	Submit(context.Context, txn.Op) submit.Reply
 	// Registry is as of the latest block.
 	Registry() *registry.Registry
+	// LedgerTime is about the time that a block would have now.
+	LedgerTime() time.Time
+	// Granted fails if the token of an app's request has changed since it began.
+	Granted(context.Context) error
+	// Interrupt fails a Receive of an app's request that is in progress.
+	Interrupt(context.Context)
+}
+
+// Store is a member's store.
+type Store struct {
+	// Place is nil if the member has none.
+	Place blob.Place
+	// Named says that an operator has named it. It is then tried at the start, though it may never be used.
+	Named bool
+	// Inherits reports whether a generation of the ledger takes over a store that has another's mark.
+	Inherits func(generation, marked string) bool
 }
 
 // Config describes a Keeper.
 type Config struct {
-	Ledger string
-	// Store is nil if the member has none.
-	Store   blob.Store
-	Nodes   *ledger.List
-	Key     ed25519.PrivateKey
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Network, Ledger string
+	Store           Store
+	Nodes           *ledger.List
+	Key             ed25519.PrivateKey
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
 }
 
 // Keeper is the part of a gateway that deals with documents.
 type Keeper struct {
 	Config
 	gateway Gateway
-	shelf   shelf
-	links   *carriage.Links
-	// news is raised when the ledger may have work, and chores when that may be an erasure.
+	// store is nil if the member has none.
+	store  *owned
+	shelf  shelf
+	health health
+	// latest is the generation that the ledger has last named.
+	latest atomic.Pointer[string]
+	links  *carriage.Links
+	// news is raised when the ledger may have work, and chores when that may be the end of a period.
 	news, chores wake.Signal
+	// These are raised when the log has grown, when the store owes an erasure, and when it has gone back.
+	erasures, debts, putBack wake.Signal
 
 	transfers quota.Allowance
 	// shares has each service's part of transfers, and enrolled the services that are known to be.
 	shares, enrolled sync.Map
-	sizes            *lru.Cache[copyName, uint64]
 	lookups          lookups
 	loans            *semaphore.Weighted
 	fetches          *semaphore.Weighted
-	// lenders has a *lender for each peer that has sent a document.
-	lenders sync.Map
+	// lenders has each peer that has sent a document. Only Run uses the map.
+	lenders map[string]*lender
 
 	moved  *prometheus.CounterVec
 	wanted prometheus.Gauge
-	owed   prometheus.Gauge
 }
 
 // copyName names a service's copy of a document.
@@ -102,12 +120,20 @@ type copyName struct {
 // New does no I/O.
 func New(gateway Gateway, config Config) *Keeper {
 	k := &Keeper{
-		Config: config, gateway: gateway, shelf: shelf{config.Store}, links: carriage.NewLinks(config.Key),
+		Config: config, gateway: gateway, links: carriage.NewLinks(config.Key),
 		news: wake.NewSignal(), chores: wake.NewSignal(), loans: semaphore.NewWeighted(maxLoans),
-		fetches: semaphore.NewWeighted(maxFetches),
+		erasures: wake.NewSignal(), debts: wake.NewSignal(), putBack: wake.NewSignal(),
+		fetches: semaphore.NewWeighted(maxFetches), lenders: map[string]*lender{},
 	}
+	if config.Store.Place != nil {
+		k.store = &owned{
+			place: config.Store.Place, network: config.Network, owner: k, inherit: config.Store.Inherits,
+			failing: wake.NewSignal(), looking: make(chan struct{}, 1),
+		}
+		k.shelf = newShelf(k.store)
+	}
+	k.lookups.turns = semaphore.NewWeighted(lookupsAtOnce)
 	k.transfers.Limit = maxAppTransfers
-	k.sizes, _ = lru.New[copyName, uint64](rememberedSizes) // The size is positive.
 	metrics := promauto.With(config.Metrics)
 	k.moved = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "ferry_gateway_document_bytes_total", Help: "Bytes of documents, by the way that they went.",
@@ -118,44 +144,55 @@ func New(gateway Gateway, config Config) *Keeper {
 	k.wanted = metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "ferry_gateway_documents_wanted", Help: "Peers' documents that have yet to arrive.",
 	})
-	k.owed = metrics.NewGauge(prometheus.GaugeOpts{
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_gateway_erasures_owed",
 		Help: "Erasures that the ledger has logged and the store may not have done.",
-	})
+	}, func() float64 { return float64(k.health.behind.Load() + k.health.owed.Load()) })
 	return k
 }
 
 // Wake follows a block that has changed the registry, or has left work for gateways.
 func (k *Keeper) Wake() { wake.Raise(k.news) }
 
-// Run works until ctx ends. It opens no connection and sets no timer on a ledger that has never had a document.
+// Run works until ctx ends. It opens no connection and sets no timer on a ledger that has never had a document, but to
+// try a store that was named.
 func (k *Keeper) Run(ctx context.Context) {
 	defer k.links.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	if k.store != nil {
+		if tasks.Go(func() { k.watchForEver(ctx) }); k.Store.Named {
+			wake.Raise(k.store.failing)
+		}
+	}
 	begin := sync.OnceFunc(func() {
-		tasks.Go(func() { k.lendForEver(ctx) })
-		tasks.Go(func() { k.tidyForEver(ctx) })
-		tasks.Go(func() { k.recheckForEver(ctx) })
+		for _, duty := range []func(context.Context){
+			k.lendForEver, k.expireForEver, k.eraseForEver, k.payForEver, k.recheckForEver, k.sweepForEver,
+		} {
+			tasks.Go(func() { duty(ctx) })
+		}
 	})
 	var known *registry.Registry
 	for next, erasures := uint64(1), uint64(0); ; {
 		if current := k.gateway.Registry(); current.InForce().Rules >= document.Rules {
-			res, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{WantsFrom: next})
-			if failure != nil {
+			res, err := k.read(ctx, &ledgerv1.DocumentsRequest{WantsFrom: next})
+			if err != nil {
 				if !wake.Sleep(ctx, time.Second) {
 					return
 				}
 				continue
 			}
-			if res.InUse && k.Store != nil {
+			if res.InUse && k.store != nil {
 				begin()
 			}
 			if res.LastErasure != erasures || current != known {
 				wake.Raise(k.chores)
 			}
+			if res.LastErasure != erasures {
+				wake.Raise(k.erasures)
+			}
 			for _, want := range res.Wants {
-				tasks.Go(func() { k.meet(ctx, want) })
+				k.meet(ctx, &tasks, want)
 			}
 			if next, erasures, known = res.NextWant, res.LastErasure, current; res.MoreWants {
 				continue
@@ -186,9 +223,39 @@ func (k *Keeper) own(ctx context.Context, service string, action txn.Action, wan
 	return k.gateway.Submit(ctx, txn.Op{Kind: txn.Document, Service: service, Action: action, Index: want, Body: body})
 }
 
+// read notes the generation of each answer, so that the store's mark is judged by the history that an order came from.
+func (k *Keeper) read(ctx context.Context, req *ledgerv1.DocumentsRequest) (*ledgerv1.DocumentsResponse, error) {
+	res, failure := k.gateway.Read(ctx, req)
+	if failure != nil {
+		return nil, failed(failure)
+	}
+	if generation := res.Generation; generation != "" || k.latest.Load() == nil {
+		k.latest.Store(&generation)
+	}
+	return res, nil
+}
+
 func (k *Keeper) record(ctx context.Context, name copyName) (*ledgerv1.DocumentsResponse, error) {
-	res, failure := k.gateway.Read(ctx, &ledgerv1.DocumentsRequest{Service: name.service, Id: name.id[:]})
-	return res, failed(failure)
+	return k.read(ctx, &ledgerv1.DocumentsRequest{Service: name.service, Id: name.id[:]})
+}
+
+func (k *Keeper) generation(ctx context.Context) (string, error) {
+	if k.latest.Load() == nil {
+		if _, err := k.read(ctx, new(ledgerv1.DocumentsRequest)); err != nil {
+			return "", err
+		}
+	}
+	return *k.latest.Load(), nil
+}
+
+func (k *Keeper) hadStore(ctx context.Context) (bool, error) {
+	for _, service := range k.gateway.Registry().Services {
+		res, err := k.record(ctx, copyName{service: service.Name})
+		if err != nil || res.Enrolled || !res.InUse {
+			return res.GetEnrolled(), err
+		}
+	}
+	return false, nil
 }
 
 // enrol has the ledger refuse what an older gateway sends for a service, before the store has a document that its app
@@ -196,6 +263,9 @@ func (k *Keeper) record(ctx context.Context, name copyName) (*ledgerv1.Documents
 func (k *Keeper) enrol(ctx context.Context, service string) error {
 	if _, known := k.enrolled.Load(service); known {
 		return nil
+	}
+	if err := k.store.hold(ctx); err != nil {
+		return err
 	}
 	res, err := k.record(ctx, copyName{service: service})
 	if err == nil && !res.Enrolled {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +36,8 @@ const (
 	standby, longestStandby, standbyRate = time.Second, 3 * time.Second, 100 << 20
 	// The ledger is told of a trouble that has lasted so long, and then of another no more often than troubleEvery.
 	troubleAfter, troubleEvery = 3 * time.Second, time.Minute
+	// freshFor is how long a want that has been read is taken to stand.
+	freshFor = 50 * time.Millisecond
 )
 
 // lender is what the gateway has learnt of the way to one peer's documents.
@@ -45,57 +47,81 @@ type lender struct {
 	choice atomic.Uint32
 	// patience doubles when a piece does not come in time, and falls again with quick ones.
 	patience atomic.Int64
+	// loggedAt keeps the log to a line a second, in Unix time.
+	loggedAt atomic.Int64
+	wants    wants
 }
 
 func (k *Keeper) lender(peer string) *lender {
-	fresh := &lender{turns: semaphore.NewWeighted(peerFetches)}
-	fresh.choice.Store(rand.Uint32())
-	fresh.patience.Store(int64(leastPatience))
-	known, _ := k.lenders.LoadOrStore(peer, fresh)
-	return known.(*lender)
+	l := k.lenders[peer]
+	if l == nil {
+		l = &lender{turns: semaphore.NewWeighted(peerFetches)}
+		l.choice.Store(rand.Uint32())
+		l.patience.Store(int64(leastPatience))
+		l.wants.changed = wake.NewSignal()
+		l.wants.try = func(ctx context.Context, t *task) (over, moved bool) { return k.try(ctx, l, t) }
+		k.lenders[peer] = l
+	}
+	return l
 }
 
 // fetch is the work on one want.
 type fetch struct {
 	*Keeper
 	*lender
+	// want is as it was at readAt.
 	want   *ledgerv1.Transfer
+	readAt time.Time
 	secret document.Secret
 	// head has no manifest until the peer has shown that it has one.
 	head head
 	// helping says that the want is another gateway's, which begins at the first part. This one begins at the last.
 	helping bool
-	// whole says that the store has it all.
-	whole bool
+	// sealed says that the folder is the document's already, and whole that the store has it all.
+	sealed, whole bool
+	// checked says that the parts which the store had before have been read. spoilt are those to fetch again.
+	checked bool
+	spoilt  []int
 }
 
-// meet works on a want until the ledger no longer has it.
-func (k *Keeper) meet(ctx context.Context, want *ledgerv1.Transfer) {
+// meet has a want worked on until the ledger no longer has it.
+func (k *Keeper) meet(ctx context.Context, tasks *sync.WaitGroup, want *ledgerv1.Transfer) {
 	k.wanted.Inc()
-	defer k.wanted.Dec()
-	f := &fetch{Keeper: k, lender: k.lender(want.Peer), want: want}
-	f.head.copyName, f.secret = namesOf(want)
+	now := time.Now()
+	t := &task{number: want.Number, due: now, movedAt: now}
 	own, gateways := registry.Key(identity.Public(k.Key)), k.gateway.Registry().Gateways
-	if f.helping = len(gateways) > 0 && gateways[want.Number%uint64(len(gateways))].Key != own; f.helping {
-		wake.Sleep(ctx, min(standby+time.Duration(want.Size)*time.Second/standbyRate, longestStandby))
+	if t.helping = len(gateways) > 0 && gateways[want.Number%uint64(len(gateways))].Key != own; t.helping {
+		t.due = now.Add(min(standby+time.Duration(want.Size)*time.Second/standbyRate, longestStandby))
+	} else {
+		t.fetch = &fetch{want: want, readAt: now}
 	}
-	failures, movedAt, toldAt := 0, time.Now(), time.Time{}
-	for fresh := !f.helping; ctx.Err() == nil; fresh = false {
-		over, err := f.advance(ctx, fresh)
-		if over {
-			return
-		} else if err == nil {
-			failures, movedAt = 0, time.Now()
-			continue
-		}
-		if time.Since(movedAt) > troubleAfter && time.Since(toldAt) > troubleEvery && ctx.Err() == nil {
-			toldAt = time.Now()
-			f.tell(ctx, err)
-		}
-		// Each of the ledger's nodes gets a try before the pause grows.
-		wake.Sleep(ctx, min(firstRetry<<min(failures/len(k.Nodes.Get()), 10), lastRetry))
-		failures++
+	k.lender(want.Peer).wants.add(ctx, tasks, t)
+}
+
+// try takes one step of a want.
+func (k *Keeper) try(ctx context.Context, l *lender, t *task) (over, moved bool) {
+	f := cmp.Or(t.fetch, new(fetch))
+	f.Keeper, f.lender, f.helping = k, l, t.helping
+	over, err := f.advance(ctx, t.number)
+	if f.readAt, t.fetch, t.due = (time.Time{}), f, time.Now(); over {
+		k.wanted.Dec()
+		return true, true
+	} else if err == nil {
+		t.failures, t.movedAt = 0, t.due
+		return false, true
 	}
+	lasting := time.Since(t.movedAt) > troubleAfter && time.Since(t.toldAt) > troubleEvery
+	if lasting && f.want != nil && ctx.Err() == nil {
+		t.toldAt = time.Now()
+		f.tell(ctx, err)
+	}
+	if f.head.Manifest == nil {
+		t.fetch = nil
+	}
+	// Each of the ledger's nodes gets a try before the pause grows.
+	t.due = time.Now().Add(min(firstRetry<<min(t.failures/len(k.Nodes.Get()), 10), lastRetry))
+	t.failures++
+	return false, false
 }
 
 func troubleOf(text string) []byte {
@@ -104,8 +130,10 @@ func troubleOf(text string) []byte {
 
 // tell has `ferry trace` and `ferry doctor` show why the document does not come.
 func (f *fetch) tell(ctx context.Context, err error) {
-	f.Logger.Warn("a document does not arrive", "service", f.want.Service, "id", f.head.id, "peer", f.want.Peer,
-		"error", err)
+	if now := time.Now().Unix(); f.loggedAt.Swap(now) != now {
+		f.Logger.Warn("a document does not arrive", "service", f.want.Service, "id", f.head.id, "peer", f.want.Peer,
+			"error", err)
+	}
 	if trouble := troubleOf(strings.ReplaceAll(err.Error(), "unavailable: ", "")); string(trouble) != f.want.Trouble {
 		f.own(ctx, f.want.Service, txn.Troubled, f.want.Number, trouble) // If that is lost, the next is not.
 	}
@@ -119,37 +147,48 @@ func (f *fetch) report(ctx context.Context, action txn.Action, body []byte) (ove
 
 var errOverQuota = errors.New("its sender's quota is used up: raise that, or erase some of its documents")
 
-// advance takes one step. fresh says that the want has only just been read.
-func (f *fetch) advance(ctx context.Context, fresh bool) (over bool, err error) {
-	if !fresh {
-		res, failure := f.gateway.Read(ctx, &ledgerv1.DocumentsRequest{Want: f.want.Number})
-		if failure != nil {
-			return false, failed(failure)
+var errUnwanted = errors.New("the document is no longer wanted")
+
+// refresh reads the want again, unless it has only just been read.
+func (f *fetch) refresh(ctx context.Context, number uint64) error {
+	if time.Since(f.readAt) > freshFor {
+		res, err := f.read(ctx, &ledgerv1.DocumentsRequest{Want: number})
+		if err != nil {
+			return err
 		} else if len(res.Wants) == 0 {
-			f.leave(ctx)
-			return true, nil
+			return errUnwanted
 		}
-		f.want = res.Wants[0]
+		f.want, f.readAt = res.Wants[0], time.Now()
 	}
-	if f.Store == nil {
+	f.head.copyName, f.secret = namesOf(f.want)
+	return nil
+}
+
+func (f *fetch) advance(ctx context.Context, number uint64) (over bool, err error) {
+	if err = f.refresh(ctx, number); err == nil && f.store == nil {
 		return f.report(ctx, txn.Unwanted, troubleOf(f.noStore()))
-	}
-	if !f.whole {
+	} else if err == nil && !f.whole {
 		err = f.bring(ctx)
 	}
 	switch {
+	case errors.Is(err, errUnwanted):
+		f.leave(ctx)
+		return true, nil
 	case errors.Is(err, errErased):
 		return f.report(ctx, txn.Tombstoned, nil)
-	case f.whole:
+	case errors.Is(err, errAbandoned):
+		f.head.Manifest, f.checked, f.spoilt = nil, false, nil
+	case err == nil && f.whole:
 		return f.report(ctx, txn.Arrived, f.want.Id)
 	}
 	return false, err
 }
 
-// leave follows a want's end. Parts that this gateway wrote may have landed after an erasure.
+// leave follows a want's end. Parts that this gateway wrote may have landed after an erasure, or be all that came. If
+// it fails, the folder's mark has the sweep do it.
 func (f *fetch) leave(ctx context.Context) {
-	if f.head.Manifest != nil {
-		_ = f.shelf.checkNotErased(ctx, f.head.copyName) // If this fails, the folder's mark has the sweep do it.
+	if f.head.Manifest != nil && f.shelf.checkNotErased(ctx, f.head.copyName) == nil && !f.sealed {
+		_, _ = f.dropTransfer(ctx, f.head.copyName, f.head.folder)
 	}
 }
 
@@ -162,19 +201,13 @@ func (f *fetch) bring(ctx context.Context) error {
 	}
 	first, count := 0, 1
 	if f.head.Manifest == nil {
-		h, err := f.shelf.readHead(ctx, f.head.copyName)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
-			h.folder = cmp.Or(h.folder, f.head.id.String())
-			err = f.shelf.mark(ctx, f.want.Service, h.folder, f.head.id.String())
-			if f.want.Size <= rangeParts*document.PartBytes {
-				count += int((f.want.Size + document.PartBytes - 1) / document.PartBytes) // That saves a round trip.
-			}
-		}
-		if f.head.folder = h.folder; err != nil {
+		if err := f.chooseFolder(ctx); err != nil {
 			return err
+		} else if !f.sealed && f.want.Size <= rangeParts*document.PartBytes {
+			count += int((f.want.Size + document.PartBytes - 1) / document.PartBytes) // That saves a round trip.
 		}
 	} else {
-		missing, err := f.shelf.missing(ctx, &f.head)
+		missing, err := f.missing(ctx)
 		if err != nil {
 			return err
 		} else if len(missing) == 0 {
@@ -183,15 +216,57 @@ func (f *fetch) bring(ctx context.Context) error {
 		first, count = f.nextRange(missing)
 	}
 	got, err := f.bringPieces(ctx, first, count)
-	if err == nil && got == len(f.head.Parts)+1 {
+	if err != nil {
+		return err
+	} else if got == len(f.head.Parts)+1 {
 		return f.finish(ctx)
 	}
-	return err
+	end := first + got
+	f.spoilt = slices.DeleteFunc(f.spoilt, func(position int) bool { return first <= position+1 && position+1 < end })
+	return nil
+}
+
+func (f *fetch) chooseFolder(ctx context.Context) error {
+	h, err := f.shelf.readHead(ctx, f.head.copyName)
+	if f.head.folder, f.sealed = h.folder, err == nil; !isLost(err) {
+		return err
+	}
+	home := f.head.id.String()
+	if f.head.folder, _, err = f.shelf.present(ctx, f.head.service, home); err == nil && f.head.folder != home {
+		err = f.shelf.index(ctx, f.head.copyName, f.head.folder)
+	}
+	if err == nil {
+		err = f.shelf.mark(ctx, f.head.service, f.head.folder, home)
+	}
+	if err != nil {
+		return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)
+	}
+	return nil
+}
+
+// missing returns the positions of the parts that the store lacks, or had before and has wrong (A3).
+func (f *fetch) missing(ctx context.Context) ([]int, error) {
+	stored, err := f.shelf.parts(ctx, f.head.service, f.head.folder)
+	missing, present := f.head.survey(stored, time.Time{})
+	if err == nil && !f.checked {
+		f.spoilt, err = f.shelf.damaged(ctx, &f.head, present)
+		f.checked = err == nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(missing, f.spoilt...)))), err
 }
 
 func (f *fetch) finish(ctx context.Context) error {
 	if err := f.enrol(ctx, f.want.Service); err != nil {
 		return err
+	}
+	if !f.sealed {
+		// Only an erasure can destroy a sealed folder, so a document that has come too late gets none.
+		if err := f.refresh(ctx, f.want.Number); err != nil {
+			return err
+		} else if err := f.shelf.seal(ctx, &f.head); err != nil {
+			return err
+		}
+		f.sealed = true
 	}
 	err := f.shelf.writeHead(ctx, &f.head)
 	f.whole = err == nil
@@ -236,7 +311,7 @@ func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ e
 	}, func(sealed []byte) error {
 		late.Stop()
 		took, number := time.Since(since), first+got
-		if err := f.take(going, storing, cipher, number, sealed); err != nil {
+		if err := f.take(ctx, storing, cipher, number, sealed); err != nil {
 			return err
 		}
 		// A relay that only trickles must not keep the document until its deadline.

@@ -132,6 +132,9 @@ func (p plain) upload() error {
 		return cause.InvalidError("offset is a number of bytes, and sha256 has 64 hexadecimal digits")
 	} else if p.r.Header.Get("Content-Range") != "" {
 		return cause.InvalidError("an upload takes no Content-Range: resume one with `upload` and `offset`")
+	} else if coding := strings.Join(p.r.Header.Values("Content-Encoding"), ","); coding != "" &&
+		!strings.EqualFold(coding, "identity") {
+		return cause.InvalidError("an upload takes no Content-Encoding: send the document's own bytes")
 	}
 	first := &ferryv1.UploadRequest{
 		Service: p.query("service"), Name: p.query("name"), MediaType: p.mediaType(), Upload: p.query("upload"),

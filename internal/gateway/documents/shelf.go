@@ -7,9 +7,14 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/carriage"
@@ -17,26 +22,27 @@ import (
 	"tidewater.example/ferry/internal/wire/document"
 )
 
-// shelf is the layout of a store:
+// shelf is the layout of a store. Gateways of release 0.7.0 read and write the same one.
 //
 //	SERVICE/ID/head             the name of the folder of its parts, and its manifest; written last
-//	SERVICE/FOLDER/N.HASH       a part. The folder is the ID, unless the document was uploaded here
+//	SERVICE/FOLDER/N.HASH       a part; see folders.go
 //	SERVICE/erased/ID           a tombstone, which outlasts a restore of the ledger
-//	~loose/SERVICE/FOLDER/MARK  written first, and kept until a call is known to have had the document
-//	~names/SERVICE/FOLDER/ID    the one document that an upload's name has given; kept for good
-//	~erasures/done              the last entry of the ledger's log that has been carried out
+//	~names/SERVICE/NAME/RECORD  what is known for good of a folder or an ID; see folders.go
+//	~uploads/SERVICE/KEY/FOLDER where the upload under some secret began; kept for good
+//	~loose/SERVICE/FOLDER/MARK  written first, and kept until a call is known to have had the document; see sweep.go
+//	~erasures/                  how far the ledger's log has been carried out; see erasures.go
+//	~store                      whose it is; see owner.go
 //
 // A part's name has its hash, so whoever writes one writes the same bytes.
-type shelf struct{ store blob.Store }
+type shelf struct {
+	store blob.Store
+	// checks bounds the parts that are being read only to be checked.
+	checks *semaphore.Weighted
+}
 
-// These are the marks of a loose folder, beside a document's ID.
-const (
-	looseFolder = "~loose/"
-	// openMark is an upload's, whose ID is not known yet.
-	openMark = "open"
-	// sweptMark says that such an upload is being destroyed.
-	sweptMark = "swept"
-)
+func newShelf(store blob.Store) shelf { return shelf{store, semaphore.NewWeighted(4 * partsAtOnce)} }
+
+const headName = "head"
 
 var (
 	errErased  = errors.New("the document is erased")
@@ -55,10 +61,6 @@ func (n copyName) folderName() string { return n.service + "/" + n.id.String() +
 func (n copyName) tombstone() string { return n.service + "/erased/" + n.id.String() }
 
 func partsOf(service, folder string) string { return service + "/" + folder + "/" }
-
-func marksOf(service, folder string) string { return looseFolder + partsOf(service, folder) }
-
-func claimsOf(service, folder string) string { return "~names/" + partsOf(service, folder) }
 
 func partName(service, folder string, position int, hash document.Hash) string {
 	return fmt.Sprintf("%s%d.%x", partsOf(service, folder), position, hash)
@@ -94,23 +96,34 @@ func (s shelf) has(ctx context.Context, name string) (bool, error) {
 	return err == nil, err
 }
 
-func (s shelf) mark(ctx context.Context, service, folder, mark string) error {
-	return s.put(ctx, marksOf(service, folder)+mark, nil)
-}
-
-// claims returns the documents for which a folder has been claimed. It has several only if their uploads raced.
-func (s shelf) claims(ctx context.Context, service, folder string) ([]document.ID, error) {
+func (s shelf) list(ctx context.Context, folder string) ([]blob.Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
-	claims, err := s.store.List(ctx, claimsOf(service, folder))
-	return idsIn(claims), err
+	return s.store.List(ctx, folder)
 }
+
+func (s shelf) destroy(ctx context.Context, folder string, spared ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, bulkWait)
+	defer cancel()
+	return s.store.Destroy(ctx, folder, spared...)
+}
+
+// listAll is list for a folder that grows with the store.
+func (s shelf) listAll(ctx context.Context, folder string) ([]blob.Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, bulkWait)
+	defer cancel()
+	return s.store.List(ctx, folder)
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// isLost reports whether the store has answered, and lacks what was asked for or has it wrong.
+func isLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
 
 const folderBytes = 2 * len(document.ID{})
 
-// readHead returns the folder too if the manifest is damaged.
 func (s shelf) readHead(ctx context.Context, name copyName) (h head, err error) {
-	stored, err := s.get(ctx, name.folderName()+"head", make([]byte, folderBytes+document.MaxManifestBytes))
+	stored, err := s.get(ctx, name.folderName()+headName, make([]byte, folderBytes+document.MaxManifestBytes))
 	if err != nil {
 		return h, err
 	}
@@ -118,58 +131,19 @@ func (s shelf) readHead(ctx context.Context, name copyName) (h head, err error) 
 	if _, err := document.ParseID(folder); err != nil {
 		return h, errDamaged
 	}
-	h.copyName, h.folder = name, folder
-	if h.Manifest, err = document.DecodeManifest(stored[folderBytes:], name.id); err != nil {
+	manifest, err := document.DecodeManifest(stored[folderBytes:], name.id)
+	if err != nil {
 		return h, errDamaged
 	}
-	return h, nil
+	return head{manifest, name, folder}, nil
 }
 
 // writeHead follows the parts. An erasure may have passed meanwhile, and is then done again.
 func (s shelf) writeHead(ctx context.Context, h *head) error {
-	if err := s.put(ctx, h.folderName()+"head", h.Append([]byte(h.folder))); err != nil {
+	if err := s.put(ctx, h.folderName()+headName, h.Append([]byte(h.folder))); err != nil {
 		return err
 	}
 	return s.checkNotErased(ctx, h.copyName)
-}
-
-func (s shelf) checkNotErased(ctx context.Context, name copyName) error {
-	erased, err := s.has(ctx, name.tombstone())
-	if !erased {
-		return err
-	}
-	if err := s.wipe(ctx, name); err != nil {
-		return err
-	}
-	return errErased
-}
-
-// wipe leaves only a tombstone. That goes first, for whoever is writing the document to find.
-func (s shelf) wipe(ctx context.Context, name copyName) error {
-	err := s.put(ctx, name.tombstone(), nil)
-	if isFull(err) { // Erasure is how a full store gets room.
-		if err = s.destroy(ctx, name); err == nil {
-			err = s.put(ctx, name.tombstone(), nil)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return s.destroy(ctx, name)
-}
-
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
-// destroy takes the head last, since only it names an upload's folder.
-func (s shelf) destroy(ctx context.Context, name copyName) error {
-	h, err := s.readHead(ctx, name)
-	if h.folder != "" && h.folder != name.id.String() {
-		err = s.store.Destroy(ctx, partsOf(name.service, h.folder))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
-		return err
-	}
-	return s.store.Destroy(ctx, name.folderName())
 }
 
 // storedPart is an entry of a folder.
@@ -178,32 +152,59 @@ type storedPart struct {
 	hash     document.Hash
 }
 
-// parts returns the size of each in a folder.
-func (s shelf) parts(ctx context.Context, service, folder string) (map[storedPart]int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeWait)
-	defer cancel()
-	objects, err := s.store.List(ctx, partsOf(service, folder))
-	parts := make(map[storedPart]int64, len(objects))
+func (s shelf) parts(ctx context.Context, service, folder string) (map[storedPart]blob.Object, error) {
+	objects, err := s.list(ctx, partsOf(service, folder))
+	return partsIn(objects), err
+}
+
+func partsIn(objects []blob.Object) map[storedPart]blob.Object {
+	parts := make(map[storedPart]blob.Object, len(objects))
 	for _, object := range objects {
 		number, digits, _ := strings.Cut(path.Base(object.Name), ".")
 		position, errNumber := strconv.Atoi(number)
 		if hash, errHash := hex.DecodeString(digits); errNumber == nil && errHash == nil &&
 			len(hash) == len(document.Hash{}) {
-			parts[storedPart{position, document.Hash(hash)}] = object.Size
+			parts[storedPart{position, document.Hash(hash)}] = object
 		}
 	}
-	return parts, err
+	return parts
 }
 
-// missing returns the positions of the parts that the store lacks.
-func (s shelf) missing(ctx context.Context, h *head) (positions []int, _ error) {
-	stored, err := s.parts(ctx, h.service, h.folder)
+// survey returns the positions of the parts that a folder lacks, and of those that it has had written after some time.
+func (h *head) survey(stored map[storedPart]blob.Object, since time.Time) (missing, written []int) {
 	for position, hash := range h.Parts {
-		if stored[storedPart{position, hash}] != int64(h.PartSize(position)) {
-			positions = append(positions, position)
+		if part := stored[storedPart{position, hash}]; part.Size != int64(h.PartSize(position)) {
+			missing = append(missing, position)
+		} else if part.Written.After(since) {
+			written = append(written, position)
 		}
 	}
-	return positions, err
+	return missing, written
+}
+
+// damaged reads some parts, and returns the positions of those that are not the document's.
+func (s shelf) damaged(ctx context.Context, h *head, positions []int) ([]int, error) {
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(partsAtOnce)
+	sound := make([]bool, len(h.Parts))
+	for _, position := range positions {
+		reading.Go(func() error {
+			if err := s.checks.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer s.checks.Release(1)
+			buffer := borrow()
+			part, err := s.get(ctx, h.partName(position), buffer)
+			if err != nil && !isLost(err) {
+				return err
+			}
+			sound[position] = err == nil && h.Has(position, part)
+			spare.Put(buffer)
+			return nil
+		})
+	}
+	err := reading.Wait()
+	return slices.DeleteFunc(slices.Clone(positions), func(position int) bool { return sound[position] }), err
 }
 
 // readParts passes on checked parts in order, and reads ahead. prepare runs beside the others' reads, and may change a
@@ -239,9 +240,10 @@ func (s shelf) readParts(
 			if r.err == nil {
 				r.err = take(r.part)
 			}
-			if spare.Put(r.buffer); r.err != nil {
-				return r.err
+			if r.err != nil {
+				return r.err // The store's client may still be filling the buffer.
 			}
+			spare.Put(r.buffer)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

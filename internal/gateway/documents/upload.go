@@ -10,8 +10,9 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
+	"path"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,8 @@ const leastUploadName, mostUploadName = 22, 128
 type upload struct {
 	*Keeper
 	head
+	// home is its first folder, and key the folder that names that for its secret alone.
+	home, key string
 	// whole is nil unless the app has given a hash.
 	whole hash.Hash
 	// earlier is the document that the upload's name has given already, if any.
@@ -48,18 +51,40 @@ func (k *Keeper) newUpload(ctx context.Context, service, name, mediaType, token 
 	if len(token) < leastUploadName || len(token) > mostUploadName {
 		return nil, invalid("an upload is named by %d to %d random characters", leastUploadName, mostUploadName)
 	}
-	salt := label.Salt()
-	u := &upload{Keeper: k, head: head{Manifest: &document.Manifest{Label: label}}}
-	u.service, u.folder = service, document.ID(sha256.Sum256(append([]byte("folder"), salt[:]...))).String()
+	u := &upload{Keeper: k, head: head{Manifest: &document.Manifest{Label: label}}, home: homeOf(&label)}
+	u.service, u.key = service, "~uploads/"+partsOf(service, folderAfter("upload", []byte(token)))
 	return u, nil
+}
+
+// homes returns the first folders of the uploads that have had the secret. It has several only if they raced.
+func (u *upload) homes(ctx context.Context) (homes []string, _ error) {
+	objects, err := u.shelf.list(ctx, u.key)
+	for _, object := range objects {
+		homes = append(homes, path.Base(object.Name))
+	}
+	return homes, err
+}
+
+var errOtherLabel = invalid("that upload has stored other content, or began with another name or type: repeat those, " +
+	"or draw a new name for each file")
+
+// reserve keeps a secret to one name and type, since those are part of the salt.
+func (u *upload) reserve(ctx context.Context) error {
+	switch homes, err := u.homes(ctx); {
+	case err != nil || slices.Contains(homes, u.home):
+		return err
+	case len(homes) > 0:
+		return errOtherLabel
+	}
+	return u.shelf.put(ctx, u.key+u.home, nil)
 }
 
 // stored returns the whole parts with which the folder begins. It stops at a position that has had two contents.
 func (u *upload) stored(ctx context.Context) (hashes []document.Hash, _ error) {
 	parts, err := u.shelf.parts(ctx, u.service, u.folder)
 	at := map[int][]document.Hash{}
-	for part, size := range parts {
-		if size == document.PartBytes {
+	for part, object := range parts {
+		if object.Size == document.PartBytes {
 			at[part.position] = append(at[part.position], part.hash)
 		}
 	}
@@ -72,6 +97,16 @@ func (u *upload) stored(ctx context.Context) (hashes []document.Hash, _ error) {
 // Resume implements the API.
 func (k *Keeper) Resume(ctx context.Context, req *ferryv1.ResumeRequest) (*ferryv1.ResumeResponse, error) {
 	u, err := k.newUpload(ctx, req.Service, req.Name, req.MediaType, req.Upload)
+	if err != nil {
+		return nil, k.explain(err)
+	}
+	homes, err := u.homes(ctx)
+	if len(homes) > 0 && !slices.Contains(homes, u.home) {
+		u.home = homes[0]
+	}
+	if err == nil {
+		u.folder, _, err = u.shelf.present(ctx, u.service, u.home)
+	}
 	if err != nil {
 		return nil, k.explain(err)
 	}
@@ -95,17 +130,15 @@ func (k *Keeper) Upload(
 	}
 	content := &uploadReader{rest: first.Data, receive: stream.Receive}
 	err = k.inTurn(u.service, func() error { return u.run(ctx, first, content) })
-	if err != nil && first.Upload == "" && u.id == (document.ID{}) {
-		// Nobody can resume it. If this fails, the sweep takes what is left.
-		_ = k.Store.Destroy(context.WithoutCancel(ctx), partsOf(u.service, u.folder))
-	}
-	if content.cut != nil {
+	switch {
+	case err == nil:
+		return &ferryv1.UploadResponse{Document: u.describe()}, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case content.cut != nil:
 		return nil, content.cut
-	} else if err != nil {
-		return nil, k.explain(err)
 	}
-	k.sizes.Add(u.copyName, u.Size)
-	return &ferryv1.UploadResponse{Document: u.describe()}, nil
+	return nil, k.explain(err)
 }
 
 // uploadReader is the bytes of a stream.
@@ -152,12 +185,44 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 	if err := u.enrol(ctx, u.service); err != nil {
 		return err
 	}
+	if first.Upload != "" {
+		if err := u.reserve(ctx); err != nil {
+			return err
+		}
+	}
 	if err := u.recall(ctx); err != nil {
 		return err
 	}
 	if err := u.shelf.mark(ctx, u.service, u.folder, openMark); err != nil {
 		return err
 	}
+	err := u.take(ctx, first, content)
+	if err != nil {
+		u.leave(context.WithoutCancel(ctx), first.Upload != "", err)
+	}
+	return err
+}
+
+// leave follows an upload that has failed. If it fails too, the sweep takes what is left.
+func (u *upload) leave(ctx context.Context, named bool, why error) {
+	switch {
+	case !named && u.id == (document.ID{}): // Nobody can resume it.
+		_ = u.shelf.destroy(ctx, partsOf(u.service, u.folder))
+	case isFull(why):
+		_, _ = u.shelf.abandon(ctx, u.service, u.folder)
+	default:
+		// The gateway may have been paused while the upload was finished and erased elsewhere, or swept.
+		if u.shelf.mark(ctx, u.service, u.folder, openMark) == nil {
+			_, _ = u.date(ctx, u.service, u.folder)
+		}
+		r, _ := u.shelf.records(ctx, u.service, u.folder)
+		for _, id := range r.claims {
+			_ = u.shelf.checkNotErased(ctx, copyName{u.service, id})
+		}
+	}
+}
+
+func (u *upload) take(ctx context.Context, first *ferryv1.UploadRequest, content *uploadReader) error {
 	if err := u.resume(ctx, first.Offset); err != nil {
 		return err
 	}
@@ -173,48 +238,28 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 	case u.whole != nil && !bytes.Equal(u.whole.Sum(nil), first.Sha256):
 		return invalid("the document's SHA-256 is %x, and not %x; it is not stored", u.whole.Sum(nil), first.Sha256)
 	}
+	if err := u.gateway.Granted(ctx); err != nil {
+		content.cut = err
+		return err
+	}
 	return u.finish(ctx)
 }
 
-// A folder has one document, since it is destroyed whole.
-var errOtherContent = invalid("that upload has stored other content: draw a new name for each file")
-
 // recall keeps an upload that is repeated from storing anything but the document that it gave, unless that is erased.
-func (u *upload) recall(ctx context.Context) error {
-	ids, err := u.shelf.claims(ctx, u.service, u.folder)
-	if err != nil || len(ids) != 1 {
+func (u *upload) recall(ctx context.Context) (err error) {
+	var claims []document.ID
+	if u.folder, claims, err = u.shelf.present(ctx, u.service, u.home); err != nil || len(claims) != 1 {
 		return err
 	}
-	name := copyName{u.service, ids[0]}
+	name := copyName{u.service, claims[0]}
 	if err := u.shelf.checkNotErased(ctx, name); err != nil {
 		return err
 	}
 	h, err := u.shelf.readHead(ctx, name)
-	if u.earlier = h.Manifest; errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+	if u.earlier = h.Manifest; isLost(err) {
 		return nil
 	}
 	return err
-}
-
-// claim writes before it looks, so at most one of two contents that race gets the folder.
-func (u *upload) claim(ctx context.Context) error {
-	if u.earlier != nil {
-		if u.earlier.ID() != u.id {
-			return errOtherContent
-		}
-		return nil
-	}
-	if err := u.shelf.put(ctx, claimsOf(u.service, u.folder)+u.id.String(), nil); err != nil {
-		return err
-	}
-	ids, err := u.shelf.claims(ctx, u.service, u.folder)
-	if err != nil || len(ids) == 1 {
-		return err
-	}
-	if won, err := u.shelf.has(ctx, u.folderName()+"head"); won || err != nil {
-		return err
-	}
-	return errOtherContent
 }
 
 func (u *upload) resume(ctx context.Context, offset uint64) error {
@@ -239,9 +284,22 @@ func (u *upload) resume(ctx context.Context, offset uint64) error {
 
 func asItIs(_ int, part []byte) []byte { return part }
 
-// receive stores the parts that have come whole even if the stream is cut, so that it can be resumed.
+// receive ends with its request, as when that loses its token. It stores the parts that had come whole by then, so
+// that the upload can be resumed.
 func (u *upload) receive(ctx context.Context, content *uploadReader) error {
-	storing, going := errgroup.WithContext(context.WithoutCancel(ctx))
+	interrupted := make(chan struct{})
+	spared := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		u.gateway.Interrupt(ctx)
+	})
+	defer func() {
+		if !spared() {
+			<-interrupted // It must not outlast the handler.
+		}
+	}()
+	// No write is called off, so that none lands after what has been done about the upload's failure.
+	lasting := context.WithoutCancel(ctx)
+	storing, going := errgroup.WithContext(lasting)
 	storing.SetLimit(partsAtOnce)
 	salt := u.Salt()
 	var hashes []*document.Hash
@@ -252,6 +310,7 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 		if part, err = content.fill(buffer[:document.PartBytes]); u.Size+uint64(len(part)) > limit.DocumentBytes {
 			err = tooLarge()
 		}
+		err = cmp.Or(err, ctx.Err())
 		if ended = len(part) < document.PartBytes; err != nil || len(part) == 0 {
 			spare.Put(buffer)
 			break
@@ -266,7 +325,7 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 			if u.earlier != nil && (position >= len(u.earlier.Parts) || u.earlier.Parts[position] != *sum) {
 				return errOtherContent
 			}
-			if err := u.shelf.put(going, partName(u.service, u.folder, position, *sum), part); err != nil {
+			if err := u.shelf.put(lasting, partName(u.service, u.folder, position, *sum), part); err != nil {
 				return err // The store's client may still be reading the buffer.
 			}
 			u.moved.WithLabelValues("uploaded").Add(float64(len(part)))
@@ -283,25 +342,29 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 	return nil
 }
 
-// finish writes its mark before it looks for a sweeper's, and a sweeper does the reverse. So one of them sees the
-// other.
 func (u *upload) finish(ctx context.Context) error {
-	u.id = u.ID()
-	if err := u.claim(ctx); err != nil {
+	if u.id = u.ID(); u.earlier != nil && u.earlier.ID() != u.id {
+		return errOtherContent
+	}
+	var noting errgroup.Group
+	noting.Go(func() error { return u.shelf.index(ctx, u.copyName, u.folder) })
+	noting.Go(func() error { return u.shelf.mark(ctx, u.service, u.folder, u.id.String()) })
+	if err := noting.Wait(); err != nil {
 		return err
 	}
-	if err := u.shelf.mark(ctx, u.service, u.folder, u.id.String()); err != nil {
+	if err := u.shelf.seal(ctx, &u.head); err != nil {
 		return err
 	}
-	swept, err := u.shelf.has(ctx, marksOf(u.service, u.folder)+sweptMark)
-	if err != nil {
+	var m marks
+	noting.Go(func() (err error) {
+		m, err = u.date(ctx, u.service, u.folder)
+		return err
+	})
+	stored, err := u.shelf.parts(ctx, u.service, u.folder)
+	if err := cmp.Or(noting.Wait(), err); err != nil {
 		return err
 	}
-	missing, err := u.shelf.missing(ctx, &u.head)
-	if err != nil {
-		return err
-	}
-	if swept || len(missing) > 0 {
+	if missing, _ := u.survey(stored, time.Time{}); m.swept || len(missing) > 0 {
 		return invalid("the upload was left for too long, and has been swept: begin again under another name")
 	}
 	return u.shelf.writeHead(ctx, &u.head)

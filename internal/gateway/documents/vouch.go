@@ -1,16 +1,22 @@
 package documents
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/storage/blob"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -18,16 +24,21 @@ const (
 	// A call waits for callWait at most for the store, since others may be behind it on its stream. Its look-up goes
 	// on, so that the next attempt finds the answer. A vote or a completion holds up nothing else.
 	callWait, resultWait = 250 * time.Millisecond, 5 * time.Second
-	maxLookups           = 256
+	// maxLookups bounds those that are open, and lookupsAtOnce those that are asking the store.
+	maxLookups, lookupsAtOnce = 1 << 14, 128
+	// lateAnswerLasts is how long the answer of a look-up that a call could not wait for is kept for the next attempt.
+	lateAnswerLasts = 5 * time.Second
 )
 
-// lookups are the reads of heads that are in progress for operations.
+// lookups are the checks of documents that are in progress for operations.
 type lookups struct {
-	mu   sync.Mutex
-	open map[copyName]*lookup
+	turns *semaphore.Weighted
+	mu    sync.Mutex
+	open  map[copyName]*lookup
 }
 
 type lookup struct {
+	name  copyName
 	began time.Time
 	done  chan struct{}
 	// size is zero if the store lacks the document.
@@ -35,7 +46,10 @@ type lookup struct {
 	err  error
 }
 
-var errSlowStore = errors.New("it is slow to answer")
+var (
+	errSlowStore = errors.New("it is slow to answer")
+	errOnItsWay  = errors.New("the document is on its way")
+)
 
 func (k *Keeper) lookUp(name copyName) *lookup {
 	all := &k.lookups
@@ -44,11 +58,9 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 	if l := all.open[name]; l != nil {
 		return l
 	}
-	l := &lookup{began: time.Now(), done: make(chan struct{})}
-	if size, known := k.sizes.Get(name); known || len(all.open) == maxLookups {
-		if l.size = size; !known {
-			l.err = errSlowStore
-		}
+	l := &lookup{name: name, began: time.Now(), done: make(chan struct{})}
+	if len(all.open) == maxLookups {
+		l.err = errSlowStore
 		close(l.done)
 		return l
 	}
@@ -56,20 +68,74 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 		all.open = map[copyName]*lookup{}
 	}
 	all.open[name] = l
-	go func() {
-		switch h, err := k.shelf.readHead(context.Background(), name); {
-		case err == nil:
-			l.size = h.Size
-			k.sizes.Add(name, h.Size)
-		case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged):
-			l.err = err
-		}
+	forget := func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
 		delete(all.open, name)
-		close(l.done)
+	}
+	go func() {
+		defer close(l.done)
+		ctx := context.Background()
+		_ = all.turns.Acquire(ctx, 1) // That context never ends.
+		l.size, l.err = k.sizeToVouch(ctx, name)
+		if all.turns.Release(1); l.err == nil && time.Since(l.began) > callWait {
+			time.AfterFunc(lateAnswerLasts, forget)
+		} else {
+			forget()
+		}
 	}()
 	return l
+}
+
+// sizeToVouch is zero for a document that the store lacks or has damaged.
+func (k *Keeper) sizeToVouch(ctx context.Context, name copyName) (uint64, error) {
+	size, err := k.shelf.soundSize(ctx, name)
+	if size > 0 || err != nil || k.gateway.Registry().InForce().Rules >= registry.GuardedRules {
+		return size, err
+	}
+	// Under rules 7 the ledger would refuse for good a document that has yet to come, or has only just come.
+	record, err := k.record(ctx, name)
+	if err != nil || record.Erasure != nil || !record.Wanted && !record.Held {
+		return 0, err
+	} else if record.Wanted {
+		return 0, errOnItsWay
+	}
+	return k.shelf.soundSize(ctx, name)
+}
+
+// soundSize is zero unless the store has every part now. Each was checked before the head was written, so only those
+// that have been written since are read.
+func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
+	var objects []blob.Object
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		objects, err = s.list(ctx, name.folderName())
+		return err
+	})
+	h, err := s.readHead(ctx, name)
+	if err = cmp.Or(listing.Wait(), err); isLost(err) {
+		return 0, nil
+	}
+	var checked time.Time
+	for _, object := range objects {
+		if object.Name == name.folderName()+headName {
+			checked = object.Written
+		}
+	}
+	if err == nil && (h.folder != name.id.String() || checked.IsZero()) {
+		objects, err = s.list(ctx, partsOf(name.service, h.folder))
+	}
+	if err != nil {
+		return 0, err
+	}
+	missing, written := h.survey(partsIn(objects), checked)
+	if len(missing) == 0 {
+		missing, err = s.damaged(ctx, &h, written)
+	}
+	if err != nil || len(missing) > 0 {
+		return 0, err
+	}
+	return h.Size, nil
 }
 
 func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) {
@@ -95,11 +161,12 @@ func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry) {
 		*lookup
 	}
 	var claims []claim
+	began := time.Now()
 	for i := range entries {
 		e := &entries[i]
 		for _, refs := range e.Op.Attached() {
 			for at := range refs {
-				if e.Failure == nil && k.Store != nil {
+				if e.Failure == nil && k.store != nil {
 					claims = append(claims, claim{e, &refs[at], k.lookUp(copyName{e.Op.Service, refs[at].ID})})
 				}
 			}
@@ -111,7 +178,11 @@ func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry) {
 			wait = callWait
 		}
 		var err error
-		if c.ref.Size, err = c.await(ctx, wait); err != nil {
+		c.ref.Size, err = c.await(ctx, wait)
+		for errors.Is(err, errOnItsWay) && time.Since(began)+arrivalPoll < wait && wake.Sleep(ctx, arrivalPoll) {
+			c.ref.Size, err = k.lookUp(c.name).await(ctx, wait)
+		}
+		if err != nil {
 			c.entry.Failure = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, callWait,
 				cause.Invalid("the store of documents cannot tell whether it has %s: %.200v", c.ref.ID, err).Message)
 		}

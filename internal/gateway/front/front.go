@@ -39,6 +39,9 @@ type Options struct {
 
 // Server serves one gateway.
 type Server struct {
+	// Trouble, if set before Serve, says what is wrong with the store of documents, or is "".
+	Trouble func() string
+
 	origins  []string
 	config   rpcserver.ServerConfig
 	standard *standard
@@ -71,7 +74,7 @@ func New(options Options, key ed25519.PrivateKey, log *slog.Logger, metrics prom
 		}
 		config.Choose = ordinary.choose
 	}
-	return &Server{options.Origins, config, newStandard(), metrics}, nil
+	return &Server{origins: options.Origins, config: config, standard: newStandard(), metrics: metrics}, nil
 }
 
 // SetServing says what gRPC's health service answers.
@@ -86,7 +89,7 @@ func (s *Server) Serve(
 	config.Toll = toll
 	config.Wrap = func(api http.Handler) http.Handler {
 		api = s.standard.before(wrap(withHelp(services, api)))
-		return withExpiry(config.Choose, s.metrics, withOrigins(s.origins, api))
+		return withExpiry(config.Choose, s.metrics, withTrouble(s.Trouble, withOrigins(s.origins, api)))
 	}
 	return rpcserver.Serve(ctx, listener, services, config)
 }

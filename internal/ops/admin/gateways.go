@@ -14,6 +14,8 @@ type GatewayHealth struct {
 	Serving bool
 	// Expiry is the end of its certificate, if that is near.
 	Expiry string
+	// Store says what is wrong with its store of documents, if anything is.
+	Store string
 }
 
 // AskGateway takes a client that speaks gRPC.
@@ -27,5 +29,6 @@ func AskGateway(ctx context.Context, client *connect.Client) (GatewayHealth, err
 	return GatewayHealth{
 		Serving: response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING,
 		Expiry:  call.ResponseHeader().Get(rpc.ExpiryHeader),
+		Store:   call.ResponseHeader().Get(rpc.StoreHeader),
 	}, nil
 }

@@ -53,6 +53,7 @@ const (
 	ExpiredRoot         Kind = "expired trust root"
 	OutdatedNode        Kind = "outdated node"
 	RetiredKey          Kind = "retired key"
+	TroubledStore       Kind = "troubled store"
 	LostBlock           Kind = "lost block"
 	FewCopies           Kind = "few copies"
 	UnversionedArchive  Kind = "unversioned archive"
@@ -69,7 +70,7 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, SlowLinks, SlowDisk, NotServing,
-	ClosedAddress, FullDisk, ExpiredRoot, FrozenRoute, WrongRoot, LedgerAhead,
+	ClosedAddress, FullDisk, TroubledStore, ExpiredRoot, FrozenRoute, WrongRoot, LedgerAhead,
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,

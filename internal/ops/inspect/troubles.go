@@ -74,6 +74,13 @@ func (l *Ledger) noteTroubles(answer probed) {
 			Next:    "renew the file of its --certificate, which needs no restart",
 		})
 	}
+	if answer.gateway.Store != "" {
+		l.Troubles = append(l.Troubles, Finding{
+			Kind: TroubledStore, Subject: answer.Name, From: l.Name,
+			Problem: fmt.Sprintf("it says: %.400q", answer.gateway.Store),
+			Next:    "read its log for the store's own answer; check its --documents, and the store's room and locks",
+		})
+	}
 	for _, report := range answer.said.GetTroubles() {
 		f := Finding{Kind: Kind(words(report.Kind)), Subject: answer.Name, From: l.Name}
 		if netfile.CheckName(report.Peer) == nil {

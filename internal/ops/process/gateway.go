@@ -6,7 +6,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/front"
 	"tidewater.example/ferry/internal/gateway/login"
 	"tidewater.example/ferry/internal/host/sighting"
@@ -31,10 +33,10 @@ func runGateway(ctx context.Context, p *process) error {
 	if p.Repaced != nil {
 		limits = p.Repaced.Limits
 	}
-	var documents blob.Store
+	store := documents.Store{Named: p.Documents != "", Inherits: inheritsDocuments}
 	location, folder, err := p.Layout.DocumentStore(l, p.Documents)
 	if err == nil && location != "" {
-		documents, err = blob.Open(location, folder)
+		store.Place, err = blob.Open(location, folder)
 	}
 	if err != nil {
 		return hint.Next(err, "check --documents, and see docs/apps/documents.md")
@@ -52,7 +54,7 @@ func runGateway(ctx context.Context, p *process) error {
 			Host: p.Host, CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile,
 			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
 		},
-		Limits: limits, Witness: witnessOf(p), Documents: documents, Logins: logins,
+		Limits: limits, Witness: witnessOf(p), Documents: store, Logins: logins,
 		Ready: p.Ready, Explain: p.Waiting, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {
@@ -67,6 +69,17 @@ func runGateway(ctx context.Context, p *process) error {
 		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)
 	}
 	return hint.Next(err, "check the network file, and any --certificate and --certificate-key, which take PEM files")
+}
+
+// inheritsDocuments lets a recovery take over the store. A rehearsal takes none from the real ledger, and keeps none
+// from it.
+func inheritsDocuments(own, marked string) bool {
+	heir, errOwn := generation.Parse(own)
+	last, errMarked := generation.Parse(marked)
+	if errOwn != nil || errMarked != nil || heir.Rehearsal != last.Rehearsal {
+		return errOwn == nil && last.Rehearsal
+	}
+	return generation.Compare(heir, last) > 0
 }
 
 func witnessOf(p *process) *gateway.Witness {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -102,8 +104,14 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 }
 
 // Destroy deletes each version by its ID, which leaves no marker, and then sees that none is left.
-func (b *bucket) Destroy(ctx context.Context, folder string) error {
-	versions, err := b.list(ctx, folder, true)
+func (b *bucket) Destroy(ctx context.Context, folder string, spared ...string) error {
+	doomed := func() ([]minio.ObjectInfo, error) {
+		versions, err := b.list(ctx, folder, true)
+		return slices.DeleteFunc(versions, func(version minio.ObjectInfo) bool {
+			return slices.Contains(spared, strings.TrimPrefix(version.Key, b.prefix+folder))
+		}), err
+	}
+	versions, err := doomed()
 	if err != nil || len(versions) == 0 {
 		return err
 	}
@@ -119,8 +127,46 @@ func (b *bucket) Destroy(ctx context.Context, folder string) error {
 	if err := deleting.Wait(); err != nil {
 		return fmt.Errorf("the bucket keeps a version of %s, and must have no lock: %w", folder, err)
 	}
-	if versions, err = b.list(ctx, folder, true); len(versions) > 0 {
+	if versions, err = doomed(); len(versions) > 0 {
 		err = cmp.Or(err, fmt.Errorf("the bucket still has %d versions under %s", len(versions), folder))
 	}
 	return err
+}
+
+func (b *bucket) Mark(ctx context.Context) (string, error) {
+	mark, err := b.Get(ctx, MarkName, make([]byte, markBytes))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrUnmarked
+	}
+	return string(mark), err
+}
+
+func (b *bucket) SetMark(ctx context.Context, mark string) error {
+	return b.Put(ctx, MarkName, []byte(mark))
+}
+
+// trialsFolder counts for no object.
+const trialsFolder = "~trials/"
+
+func (b *bucket) IsEmpty(ctx context.Context) (bool, error) {
+	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+		if info.Err != nil || info.Key != b.prefix+trialsFolder && info.Key != b.prefix {
+			return false, info.Err
+		}
+	}
+	return true, context.Cause(ctx)
+}
+
+func (b *bucket) Try(ctx context.Context) (time.Time, error) {
+	folder := trialsFolder + rand.Text() + "/"
+	if err := b.Put(ctx, folder+"trial", nil); err != nil {
+		return time.Time{}, err
+	}
+	listed, err := b.List(ctx, folder)
+	if err = cmp.Or(err, b.Destroy(ctx, folder)); err != nil {
+		return time.Time{}, err
+	} else if len(listed) == 0 {
+		return time.Time{}, errors.New("the bucket does not list an object that it has just taken")
+	}
+	return listed[0].Written, nil
 }

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,18 +11,58 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// unfinishedSuffix ends the name of a file that is being written, or was when its writer died.
-const unfinishedSuffix = ".new"
+const (
+	// unfinishedSuffix ends the name of a file that is being written, or was when its writer died.
+	unfinishedSuffix = ".new"
+	// maxThreads bounds the requests in progress. Each holds a thread for as long as a mount hangs.
+	maxThreads = 128
+)
 
 // directory is never created here, since one that is absent may be on a disk that is not mounted.
-type directory struct{ root, ledger string }
+type directory struct {
+	root, ledger string
+	threads      chan struct{}
+}
 
-func (d directory) path(name string) string { return filepath.Join(d.root, d.ledger, name) }
+func newDirectory(root, ledger string) directory {
+	return directory{root, ledger, make(chan struct{}, maxThreads)}
+}
+
+func (d directory) folder() string { return filepath.Join(d.root, d.ledger) }
+
+// within waits for a request no longer than its context lasts.
+func within[T any](ctx context.Context, d directory, request func() (T, error)) (none T, _ error) {
+	if ctx.Err() != nil {
+		return none, context.Cause(ctx)
+	}
+	select {
+	case d.threads <- struct{}{}:
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+	var answer T
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-d.threads }()
+		var err error
+		answer, err = request()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
 
 // checkRoot never says that an object is missing.
 func (d directory) checkRoot() error {
@@ -31,84 +72,179 @@ func (d directory) checkRoot() error {
 	return nil
 }
 
-func (d directory) Put(_ context.Context, name string, content []byte) error {
-	if err := d.checkRoot(); err != nil {
+// inMarked runs a request in the very folder in which it has found the mark, whatever is unmounted meanwhile.
+func inMarked[T any](ctx context.Context, d directory, request func(*os.Root) (T, error)) (T, error) {
+	return within(ctx, d, func() (none T, _ error) {
+		folder, err := os.OpenRoot(d.folder())
+		if err == nil {
+			defer folder.Close()
+			_, err = folder.Stat(MarkName)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			err = cmp.Or(d.checkRoot(), ErrUnmarked)
+		}
+		if err != nil {
+			return none, err
+		}
+		return request(folder)
+	})
+}
+
+func (d directory) Put(ctx context.Context, name string, content []byte) error {
+	_, err := inMarked(ctx, d, func(folder *os.Root) (any, error) { return nil, put(folder, name, content) })
+	return err
+}
+
+func put(folder *os.Root, name string, content []byte) error {
+	if err := folder.MkdirAll(path.Dir(name), 0o700); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(d.path(name)), 0o700); err != nil {
-		return err
-	}
-	temporary := d.path(name) + "." + rand.Text() + unfinishedSuffix
-	file, err := os.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	temporary := name + "." + rand.Text() + unfinishedSuffix
+	file, err := folder.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(temporary, d.path(name))
+		err = folder.Rename(temporary, name)
 	}
 	if err != nil {
-		_ = os.Remove(temporary) // Its folder's destruction takes what is left.
+		_ = folder.Remove(temporary) // Its folder's destruction takes what is left.
 		return err
 	}
-	return d.syncAbove(name)
+	// Whoever made one of the folders that the name is in may have died before it synced that.
+	for err == nil && name != "." {
+		name = path.Dir(name)
+		err = syncIn(folder, name)
+	}
+	return err
 }
 
-// syncAbove syncs every folder that a name is in. Whoever made one may have died before it did.
-func (d directory) syncAbove(name string) error {
-	for folder := path.Join(d.ledger, name); folder != "."; {
-		folder = path.Dir(folder)
-		if err := identity.SyncDir(filepath.Join(d.root, folder)); err != nil {
+func syncIn(folder *os.Root, name string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	dir, err := folder.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (d directory) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+	return inMarked(ctx, d, func(folder *os.Root) ([]byte, error) {
+		file, err := folder.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		n, err := io.ReadFull(file, buffer)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			err = nil
+		}
+		return buffer[:n], err
+	})
+}
+
+func (d directory) List(ctx context.Context, name string) ([]Object, error) {
+	return inMarked(ctx, d, func(folder *os.Root) (objects []Object, err error) {
+		err = fs.WalkDir(folder.FS(), path.Clean(name), func(name string, entry fs.DirEntry, err error) error {
+			var info fs.FileInfo
+			if err == nil && !entry.IsDir() && !strings.HasSuffix(name, unfinishedSuffix) {
+				if info, err = entry.Info(); err == nil {
+					objects = append(objects, Object{name, info.Size(), info.ModTime()})
+				}
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+		return objects, err
+	})
+}
+
+func (d directory) Destroy(ctx context.Context, name string, spared ...string) error {
+	_, err := inMarked(ctx, d, func(folder *os.Root) (any, error) {
+		err := destroy(folder, path.Clean(name), spared)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("destroy %s: %w", name, err)
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func destroy(folder *os.Root, name string, spared []string) error {
+	if len(spared) == 0 {
+		if err := folder.RemoveAll(name); err != nil {
 			return err
 		}
+		return syncIn(folder, path.Dir(name))
 	}
-	return nil
+	entries, err := fs.ReadDir(folder.FS(), name)
+	for _, entry := range entries {
+		if !slices.Contains(spared, entry.Name()) {
+			err = errors.Join(err, folder.RemoveAll(path.Join(name, entry.Name())))
+		}
+	}
+	return cmp.Or(err, syncIn(folder, name))
 }
 
-func (d directory) Get(_ context.Context, name string, buffer []byte) ([]byte, error) {
-	file, err := os.Open(d.path(name))
-	if err != nil {
-		if absent := d.checkRoot(); absent != nil {
-			return nil, absent
-		}
-		return nil, err
-	}
-	defer file.Close()
-	n, err := io.ReadFull(file, buffer)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = nil
-	}
-	return buffer[:n], err
+func (d directory) Mark(ctx context.Context) (string, error) {
+	mark, err := d.Get(ctx, MarkName, make([]byte, markBytes))
+	return string(mark), err
 }
 
-func (d directory) List(_ context.Context, folder string) (objects []Object, err error) {
-	if err := d.checkRoot(); err != nil {
-		return nil, err
-	}
-	err = fs.WalkDir(os.DirFS(d.path(folder)), ".", func(name string, entry fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil && !entry.IsDir() && !strings.HasSuffix(name, unfinishedSuffix) {
-			if info, err = entry.Info(); err == nil {
-				objects = append(objects, Object{folder + name, info.Size(), info.ModTime()})
-			}
+func (d directory) SetMark(ctx context.Context, mark string) error {
+	_, err := within(ctx, d, func() (any, error) {
+		if err := d.checkRoot(); err != nil {
+			return nil, err
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+		err := os.MkdirAll(d.folder(), 0o700)
+		for above := d.ledger; err == nil && above != "."; {
+			above = path.Dir(above)
+			err = identity.SyncDir(filepath.Join(d.root, above))
 		}
-		return err
+		if err != nil {
+			return nil, err
+		}
+		folder, err := os.OpenRoot(d.folder())
+		if err != nil {
+			return nil, err
+		}
+		defer folder.Close()
+		return nil, put(folder, MarkName, []byte(mark))
 	})
-	return objects, err
+	return err
 }
 
-func (d directory) Destroy(_ context.Context, folder string) error {
-	if err := d.checkRoot(); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(d.path(folder)); err != nil {
-		return fmt.Errorf("destroy %s: %w", folder, err)
-	}
-	if err := identity.SyncDir(filepath.Dir(d.path(folder))); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+func (d directory) IsEmpty(ctx context.Context) (bool, error) {
+	return within(ctx, d, func() (bool, error) {
+		entries, err := os.ReadDir(d.folder())
+		if errors.Is(err, fs.ErrNotExist) {
+			return true, d.checkRoot()
+		}
+		return !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+			return !strings.HasSuffix(entry.Name(), unfinishedSuffix)
+		}), err
+	})
+}
+
+func (d directory) Try(ctx context.Context) (time.Time, error) {
+	return within(ctx, d, func() (time.Time, error) {
+		const pattern = "~trial.*" + unfinishedSuffix
+		file, err := os.CreateTemp(d.folder(), pattern)
+		if errors.Is(err, fs.ErrNotExist) {
+			file, err = os.CreateTemp(d.root, pattern)
+		}
+		if err != nil {
+			return time.Time{}, err
+		}
+		info, err := file.Stat()
+		if err = errors.Join(err, file.Close(), os.Remove(file.Name())); err != nil {
+			return time.Time{}, err
+		}
+		return info.ModTime(), nil
+	})
 }

@@ -16,10 +16,13 @@ func BuildLastRelease(t testing.TB, folder string) (binary string) {
 }
 
 // LastRelease returns a new directory with that release's source.
-func LastRelease(t testing.TB) (dir string) {
+func LastRelease(t testing.TB) (dir string) { return Source(t, lastRelease) }
+
+// Source returns a new directory with a commit's source.
+func Source(t testing.TB, commit string) (dir string) {
 	dir = t.TempDir()
 	source := filepath.Join(dir, "source.tar")
-	run(t, "git", "-C", run(t, "git", "rev-parse", "--show-toplevel"), "archive", "--output", source, lastRelease)
+	run(t, "git", "-C", run(t, "git", "rev-parse", "--show-toplevel"), "archive", "--output", source, commit)
 	run(t, "tar", "--extract", "--directory", dir, "--file", source)
 	return dir
 }

@@ -22,6 +22,9 @@ const RulesHeader = "Ferry-Rules"
 // ExpiryHeader is on a gateway's health check while its ordinary certificate is near or past its end, and says when.
 const ExpiryHeader = "Ferry-Certificate-Expires"
 
+// StoreHeader is there while something is wrong with its store of documents, and says what.
+const StoreHeader = "Ferry-Documents-Trouble"
+
 // These bounds are shared with package rpcserver.
 const (
 	// Every open request stream keeps a buffer of one frame.

@@ -4129,11 +4129,13 @@ type DocumentsResponse struct {
 	Loan    *Transfer   `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
 	Wants   []*Transfer `protobuf:"bytes,8,rep,name=wants,proto3" json:"wants,omitempty"`
 	// The number from which to read on, and whether there may be more there already.
-	NextWant      uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
-	MoreWants     bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
-	Erasures      []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	LastErasure   uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
-	Expired       []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	NextWant    uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
+	MoreWants   bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
+	Erasures    []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	LastErasure uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
+	Expired     []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	// The name of the node's generation, if its engine has those. The store of documents is marked with it.
+	Generation    string `protobuf:"bytes,30,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4257,6 +4259,13 @@ func (x *DocumentsResponse) GetExpired() []string {
 		return x.Expired
 	}
 	return nil
+}
+
+func (x *DocumentsResponse) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
 }
 
 // Transfer is a loan to a peer, or a want of a peer's document.
@@ -4666,7 +4675,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"wants_from\x18\x04 \x01(\x04R\twantsFrom\x12#\n" +
 	"\rerasures_from\x18\x05 \x01(\x04R\ferasuresFrom\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x04R\x04want\x12+\n" +
-	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\"\xbf\x03\n" +
+	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\"\xdf\x03\n" +
 	"\x11DocumentsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x1a\n" +
@@ -4682,7 +4691,10 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\bR\tmoreWants\x12-\n" +
 	"\berasures\x18\v \x03(\v2\x11.ferry.v1.ErasureR\berasures\x12!\n" +
 	"\flast_erasure\x18\f \x01(\x04R\vlastErasure\x12\x18\n" +
-	"\aexpired\x18\r \x03(\tR\aexpired\"\xc5\x01\n" +
+	"\aexpired\x18\r \x03(\tR\aexpired\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x1e \x01(\tR\n" +
+	"generation\"\xc5\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +

@@ -1,0 +1,49 @@
+package documents
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/internal/storage/blob"
+)
+
+func TestOnlyTheLedgerAndGenerationThatOwnAStoreChangeIt(t *testing.T) {
+	first := newRig(t, t.TempDir())
+	first.ledger.generation = "1"
+	u := first.upload()
+	erase := func(network, generation string) error {
+		r := newRig(t, first.dir)
+		r.store.network, r.ledger.generation = network, generation
+		r.ledger.erase(u.id)
+		_, _, err := r.carryOutErasures(t.Context())
+		return err
+	}
+	heir := newRig(t, first.dir)
+	heir.ledger.generation = "2"
+	heir.upload()
+	for _, other := range [][2]string{{"test", "1"}, {"staging", "2"}, {"staging", "3"}} {
+		if err := erase(other[0], other[1]); !errors.Is(err, errForeign) || !first.hasPart(u) {
+			t.Fatalf("an erasure by %v gets %v", other, err)
+		}
+	}
+	first.must(os.Truncate(filepath.Join(first.dir, "port", blob.MarkName), 0))
+	if first.must(erase("staging", "1")); first.hasPart(u) {
+		t.Error("a store that an operator has handed over keeps the document")
+	}
+}
+
+func TestAStoreWithNoMarkIsTheFirstGenerations(t *testing.T) {
+	first := newRig(t, t.TempDir())
+	u := first.upload()
+	first.must(os.Remove(filepath.Join(first.dir, "port", blob.MarkName)))
+	for _, inherits := range []bool{false, true} {
+		r := newRig(t, first.dir)
+		r.ledger.generation, r.store.inherit = "1", func(_, marked string) bool { return inherits && marked == "0" }
+		if err := r.shelf.wipe(t.Context(), u.copyName, new(search)); (err == nil) != inherits ||
+			r.hasPart(u) == inherits {
+			t.Errorf("if the generation inherits (%v), an erasure gets %v", inherits, err)
+		}
+	}
+}
