@@ -4031,10 +4031,12 @@ type DocumentsRequest struct {
 	ErasuresFrom uint64 `protobuf:"varint,5,opt,name=erasures_from,json=erasuresFrom,proto3" json:"erasures_from,omitempty"`
 	// The want of this number.
 	Want uint64 `protobuf:"varint,6,opt,name=want,proto3" json:"want,omitempty"`
-	// The services that have a document which is past its period at this time.
+	// The services whose periods the ledger should look at, if this is the time.
 	ExpiredByUnixMs int64 `protobuf:"varint,7,opt,name=expired_by_unix_ms,json=expiredByUnixMs,proto3" json:"expired_by_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The peers that have yet to send or to fetch a result's document.
+	Transferring  bool `protobuf:"varint,8,opt,name=transferring,proto3" json:"transferring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentsRequest) Reset() {
@@ -4116,6 +4118,13 @@ func (x *DocumentsRequest) GetExpiredByUnixMs() int64 {
 	return 0
 }
 
+func (x *DocumentsRequest) GetTransferring() bool {
+	if x != nil {
+		return x.Transferring
+	}
+	return false
+}
+
 type DocumentsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -4129,13 +4138,14 @@ type DocumentsResponse struct {
 	Loan    *Transfer   `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
 	Wants   []*Transfer `protobuf:"bytes,8,rep,name=wants,proto3" json:"wants,omitempty"`
 	// The number from which to read on, and whether there may be more there already.
-	NextWant    uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
-	MoreWants   bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
-	Erasures    []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	LastErasure uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
-	Expired     []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	NextWant     uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
+	MoreWants    bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
+	Erasures     []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	LastErasure  uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
+	Expired      []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	Transferring []string      `protobuf:"bytes,14,rep,name=transferring,proto3" json:"transferring,omitempty"`
 	// The name of the node's generation, if its engine has those. The store of documents is marked with it.
-	Generation    string `protobuf:"bytes,30,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation    string `protobuf:"bytes,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4257,6 +4267,13 @@ func (x *DocumentsResponse) GetLastErasure() uint64 {
 func (x *DocumentsResponse) GetExpired() []string {
 	if x != nil {
 		return x.Expired
+	}
+	return nil
+}
+
+func (x *DocumentsResponse) GetTransferring() []string {
+	if x != nil {
+		return x.Transferring
 	}
 	return nil
 }
@@ -4666,7 +4683,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10EvidenceResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bdelivery\x18\x02 \x01(\fR\bdelivery\x12(\n" +
-	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd9\x01\n" +
+	"\x10attested_unix_ms\x18\x05 \x01(\x03R\x0eattestedUnixMsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\x10DocumentsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -4675,7 +4692,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"wants_from\x18\x04 \x01(\x04R\twantsFrom\x12#\n" +
 	"\rerasures_from\x18\x05 \x01(\x04R\ferasuresFrom\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x04R\x04want\x12+\n" +
-	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\"\xdf\x03\n" +
+	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\x12\"\n" +
+	"\ftransferring\x18\b \x01(\bR\ftransferring\"\x83\x04\n" +
 	"\x11DocumentsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x1a\n" +
@@ -4691,9 +4709,10 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\bR\tmoreWants\x12-\n" +
 	"\berasures\x18\v \x03(\v2\x11.ferry.v1.ErasureR\berasures\x12!\n" +
 	"\flast_erasure\x18\f \x01(\x04R\vlastErasure\x12\x18\n" +
-	"\aexpired\x18\r \x03(\tR\aexpired\x12\x1e\n" +
+	"\aexpired\x18\r \x03(\tR\aexpired\x12\"\n" +
+	"\ftransferring\x18\x0e \x03(\tR\ftransferring\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x1e \x01(\tR\n" +
+	"generation\x18\x0f \x01(\tR\n" +
 	"generation\"\xc5\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
