@@ -2,6 +2,8 @@ package host
 
 import (
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 // History returns the node's old blocks. It works before Start.
@@ -11,6 +13,9 @@ func (h *Host) History() *history.History { return h.history }
 func (h *Host) historyConfig() history.Config {
 	config := h.config.History
 	config.Needed = h.neededProofs
+	config.OwnRecord = func(state kv.Reader) *member.Record {
+		return h.config.Broker.View(state).Registry().Member(h.config.Ledger)
+	}
 	return config
 }
 

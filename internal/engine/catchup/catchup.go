@@ -55,6 +55,8 @@ type Config struct {
 	Key             ed25519.PrivateKey
 	// Peers are the nodes that are pinned now, less this one.
 	Peers *live.Value[[]Peer]
+	// IsRemoved, if set, is true of a peer that a stored block has taken off the list.
+	IsRemoved func(identity.PublicKey) bool
 	// Trust knows the validators in office. Proofs returns those of this node's validator keys.
 	Trust     *light.Client
 	Proofs    func() [][]byte

@@ -247,3 +247,22 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatAStoredBlockHasRemovedIsNotAnswered(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	node := nodes[0]
+	node.config.IsRemoved = func(key identity.PublicKey) bool { return key == nodes[3].peer.Key }
+	node.restart()
+	advance(3, node)
+	for asker, refused := range map[*member]bool{nodes[2]: false, nodes[3]: true} {
+		link, err := rpc.NewMuxClient(rpc.ClientConfig{
+			Address: node.peer.Address, Server: node.peer.Key, Key: asker.config.Key,
+		})
+		must(t, err)
+		_, err = catchupv1connect.NewCatchUpServiceClient(link.Client).ReadChanges(t.Context(),
+			&catchupv1.ReadChangesRequest{First: 1})
+		if link.Close(); (connect.CodeOf(err) == connect.CodePermissionDenied) != refused {
+			t.Errorf("%s got %v", asker.peer.Name, err)
+		}
+	}
+}

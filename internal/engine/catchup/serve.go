@@ -32,7 +32,7 @@ func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUp
 	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
 		key, shown := rpcserver.Caller(ctx)
 		own := key == identity.Public(n.config.Key) // It makes a backup on this node's machine.
-		if !shown || !own && !slices.ContainsFunc(n.config.Peers.Get(), func(p Peer) bool { return p.Key == key }) {
+		if !shown || !own && !n.isPeer(key) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
 		}
@@ -44,6 +44,11 @@ func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUp
 		defer kv.Catch(&err)
 		return serve()
 	})
+}
+
+func (n *Node) isPeer(key identity.PublicKey) bool {
+	return slices.ContainsFunc(n.config.Peers.Get(), func(p Peer) bool { return p.Key == key }) &&
+		(n.config.IsRemoved == nil || !n.config.IsRemoved(key))
 }
 
 // service keeps the handlers out of the API that engines see.

@@ -242,7 +242,7 @@ func (n *node) openCatchup() (err error) {
 		GenesisRoot: cfg.Genesis.Root, Trust: n.anchoring.trust, Proofs: n.proofs,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
-		Past: n.host.History(), Effects: n.chain.effects.at,
+		Past: n.host.History(), IsRemoved: n.host.History().IsRemoved, Effects: n.chain.effects.at,
 	}
 	config.Peers, config.Generation, config.Kin = n.copiers, cfg.generation, n.isKin
 	n.catchup, err = catchup.New(config)

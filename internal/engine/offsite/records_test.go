@@ -115,7 +115,9 @@ func TestANodeThatIsAddedDuringAnAttemptGetsACheckpointThatItCanGoOnFrom(t *test
 	begun := attempt{record: k.last, readers: k.Readers()}
 	states := []*store.Export{k.export(), k.export()}
 	k.addMany(1)
-	k.Archive().SetNodes([]identity.PublicKey{identity.Public(k.node), identity.Public(added)})
+	k.Archive().FollowNodes(func() []identity.PublicKey {
+		return []identity.PublicKey{identity.Public(k.node), identity.Public(added)}
+	})
 	for i, keeper := range k.keepers {
 		begun.Seat, begun.state = k.seats[i], states[i]
 		keeper.attempt(t.Context(), begun)

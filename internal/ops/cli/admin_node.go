@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -186,20 +186,22 @@ func (s *session) hasSeat(ctx context.Context, ledger, node string) (bool, error
 	return seat >= 0, hint.Next(err, "see that the other nodes of %s run, and run this again", ledger)
 }
 
-// removeNode returns only once no reader counts a key that the node has just given up.
-func (s *session) removeNode(ctx context.Context, ledger, name string) (err error) {
-	leasesEnd := time.Now().Add(leaseWait)
-	defer func() {
-		if err == nil && s.network.Ledger(ledger).Traits().Consensus && !wake.Sleep(ctx, time.Until(leasesEnd)) {
-			err = ctx.Err()
-		}
-	}()
-	return s.publish(ctx, ledger, "remove node "+name, func(next *draftRecord) error {
+// removeNode returns only once no reader counts a key that the node has just given up, and the nodes that run have
+// dropped their links to it. Both times count from the moment at which the record is final.
+func (s *session) removeNode(ctx context.Context, ledger, name string) error {
+	if err := s.publish(ctx, ledger, "remove node "+name, func(next *draftRecord) error {
 		next.Ledgers[0].Nodes = slices.DeleteFunc(next.Ledgers[0].Nodes, func(n netfile.Node) bool {
 			return n.Name == name
 		})
 		return nil
-	})
+	}); err != nil || !s.network.Ledger(ledger).Traits().Consensus {
+		return err
+	}
+	// The removal is made, so this takes its few seconds whatever --wait has left.
+	if ctx := s.cmd.Context(); !wake.Sleep(ctx, max(leaseWait, directory.Spreading)) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // nodesOf returns a ledger whose nodes a record can change, with those that it has now.

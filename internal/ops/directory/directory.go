@@ -35,6 +35,13 @@ type Answers struct {
 func Exchange(
 	ctx context.Context, l Ledger, key crypto.Signer, request *memberv1.ExchangeRequest,
 ) (Answers, error) {
+	return exchangeUntil(ctx, l, key, request, nil)
+}
+
+// exchangeUntil is Exchange, and takes suffices as askSeats does.
+func exchangeUntil(ctx context.Context, l Ledger, key crypto.Signer, request *memberv1.ExchangeRequest,
+	suffices func(poll[memberv1.ExchangeResponse]) bool,
+) (Answers, error) {
 	var kept keptAnswers
 	p, err := askSeats(ctx, l, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
 		answer, err := link.Exchange(ctx, request)
@@ -42,7 +49,7 @@ func Exchange(
 			return nil, err
 		}
 		return kept.add(answer)
-	})
+	}, suffices)
 	if !p.enough(len(p.seated)) {
 		return Answers{p}, err
 	}

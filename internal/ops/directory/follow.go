@@ -349,7 +349,11 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	if err != nil && !f.Relay {
 		request = f.fromStores()
 	}
-	answers, err := Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, request)
+	// A node that hangs must not hold up what the others agree on. The next poll finds whatever else it has.
+	answers, err := exchangeUntil(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, request,
+		func(p poll[memberv1.ExchangeResponse]) bool {
+			return len(p.seated) >= p.set.Quorum() && len(Answers{p}.Records()) > 0
+		})
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
 		f.rest = min(2*f.rest+1, quietPolls)

@@ -52,7 +52,7 @@ func ReadRoll(ctx context.Context, l Ledger, key crypto.Signer) (*Roll, error) {
 			return nil, err
 		}
 		return rollIn(answer, l.Nodes[link.place].Address)
-	})
+	}, nil)
 	alike, agreed := map[[2]string][]*Roll{}, []*Roll{}
 	for _, roll := range rolls.seated {
 		said := [2]string{roll.Ledger, roll.ExactFingerprint()}

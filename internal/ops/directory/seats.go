@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -42,35 +43,43 @@ type poll[Answer any] struct {
 	set         light.Set
 }
 
-// askSeats is AskEach, and hears on the same links who holds the seats. It returns the failures too.
+// askSeats is AskEach, and hears on the same links who holds the seats. It returns the failures too. If suffices is
+// set, it waits for no other node once that holds of the answers so far.
 func askSeats[Answer any](ctx context.Context, l Ledger, key crypto.Signer,
-	ask func(context.Context, *Link) (*Answer, error),
-) (p poll[Answer], _ error) {
+	ask func(context.Context, *Link) (*Answer, error), suffices func(poll[Answer]) bool,
+) (poll[Answer], error) {
 	config := light.Config{Origin: l.Origin, Verifiers: attest.NewVerifiers()}
 	for _, node := range l.Nodes {
 		config.Names = append(config.Names, node.Name)
 	}
 	trust, asked := light.New(config), time.Now()
+	var mu sync.Mutex
 	// A node that is catching up has a word and no answer.
-	words := make([]*light.Word, len(l.Nodes))
-	answers, failures := AskEach(ctx, l.Nodes, key, func(ctx context.Context, link *Link) (*Answer, error) {
-		node := light.Node{Name: l.Nodes[link.place].Name, Key: l.Nodes[link.place].Key}
-		words[link.place], _ = trust.Hear(ctx, node, link.office) // Without one it has no seat.
-		return ask(ctx, link)
-	})
+	words, answers := make([]*light.Word, len(l.Nodes)), make([]*Answer, len(l.Nodes))
 	words = append(words, trust.OwnWord(ctx, l.Held))
-	var err error
-	p.set, err = trust.Judge(asked, slices.DeleteFunc(words, func(word *light.Word) bool { return word == nil }))
-	var names []string
-	for i, answer := range answers {
-		if answer == nil {
-			continue
-		}
-		p.all, names = append(p.all, answer), append(names, l.Nodes[i].Name)
-		if p.set.Count(names...) > len(p.seated) {
-			p.seated = append(p.seated, answer)
-		}
+	judge := func() (poll[Answer], error) {
+		set, err := trust.Judge(asked, slices.DeleteFunc(slices.Clone(words), func(w *light.Word) bool { return w == nil }))
+		return pollOf(l.Nodes, answers, set), err
 	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	_, failures := AskEach(asking, l.Nodes, key, func(ctx context.Context, link *Link) (*Answer, error) {
+		node := light.Node{Name: l.Nodes[link.place].Name, Key: l.Nodes[link.place].Key}
+		word, _ := trust.Hear(ctx, node, link.office) // Without one it has no seat.
+		answer, err := ask(ctx, link)
+		mu.Lock()
+		defer mu.Unlock()
+		if words[link.place] = word; err != nil {
+			return nil, err
+		}
+		if answers[link.place] = answer; suffices != nil {
+			if p, err := judge(); err == nil && suffices(p) {
+				stop()
+			}
+		}
+		return answer, nil
+	})
+	p, err := judge()
 	if err == nil && len(p.seated) < min(len(p.all), p.set.Enough()) {
 		err = errors.New("too few of the nodes that answer hold a seat")
 	}
@@ -78,6 +87,21 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key crypto.Signer,
 		err = connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	}
 	return p, errors.Join(err, failures)
+}
+
+func pollOf[Answer any](nodes []netfile.Node, answers []*Answer, set light.Set) poll[Answer] {
+	p := poll[Answer]{set: set}
+	var names []string
+	for i, answer := range answers {
+		if answer == nil {
+			continue
+		}
+		p.all, names = append(p.all, answer), append(names, nodes[i].Name)
+		if set.Count(names...) > len(p.seated) {
+			p.seated = append(p.seated, answer)
+		}
+	}
+	return p
 }
 
 // RootsNamed returns the trust root that each node says its ledger has, even if it is halted. Nothing vouches for them.

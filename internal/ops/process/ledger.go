@@ -69,6 +69,7 @@ func runLedger(ctx context.Context, p *process) error {
 	if err != nil {
 		return err
 	}
+	past.Listed = p.listedIn
 	headroom.Limit()
 	defer threads.FitLight()()
 	node := func(ctx context.Context) error {

@@ -34,7 +34,7 @@ const (
 type keys struct {
 	self identity.PublicKey
 	// readers is shared by the places of one archive.
-	readers *atomic.Pointer[readers]
+	readers *audience
 	// private and pairPurpose are what the readers' keys are derived from.
 	private     []byte
 	pairPurpose string
@@ -43,7 +43,7 @@ type keys struct {
 }
 
 func (k *keys) derive(config Config) (err error) {
-	k.readers = new(atomic.Pointer[readers])
+	k.readers = new(audience)
 	purpose := func(line string) string {
 		return string(codec.AppendBytes(codec.AppendBytes([]byte(line), config.Network), config.Ledger))
 	}
@@ -60,31 +60,46 @@ func (k *keys) derive(config Config) (err error) {
 		k.self, k.private = identity.Public(config.Key), x25519.EdPrivateKeyToX25519([]byte(config.Key))
 		k.pairPurpose = purpose(wrappedLine)
 	}
-	k.SetNodes(config.Nodes)
+	k.FollowNodes(func() []identity.PublicKey { return config.Nodes })
 	return nil
 }
 
 // readers is one list of the ledger's nodes.
 type readers struct {
-	// name stands for the list, in the names of manifests.
-	name string
+	// name stands for the sorted list, in the names of manifests.
+	name  string
+	nodes []identity.PublicKey
 	// pairs has the key that this node and one other, or itself, derive from their two identities.
 	pairs map[identity.PublicKey][]byte
 }
 
-// SetNodes replaces Config.Nodes, for the manifests that are written from now on.
-func (k *keys) SetNodes(nodes []identity.PublicKey) {
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b identity.PublicKey) int {
+// audience has the source of the list, and what was derived from its last answer.
+type audience struct {
+	nodes atomic.Pointer[func() []identity.PublicKey]
+	last  atomic.Pointer[readers]
+}
+
+// FollowNodes replaces Config.Nodes. The function is asked for each object, once the object's content is known.
+func (k *keys) FollowNodes(nodes func() []identity.PublicKey) { k.readers.nodes.Store(&nodes) }
+
+func (k *keys) presentReaders() *readers {
+	nodes := slices.SortedFunc(slices.Values((*k.readers.nodes.Load())()), func(a, b identity.PublicKey) int {
 		return bytes.Compare(a[:], b[:])
 	})
-	next := &readers{fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, nodes))), map[identity.PublicKey][]byte{}}
+	if last := k.readers.last.Load(); last != nil && slices.Equal(last.nodes, nodes) {
+		return last
+	}
+	next := &readers{
+		fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, nodes))), nodes, map[identity.PublicKey][]byte{},
+	}
 	for _, node := range nodes {
 		// Nobody holds an identity that is no proper point, and it must not stop the other nodes.
 		if pair := k.pairWith(node); pair != nil {
 			next.pairs[node] = pair
 		}
 	}
-	k.readers.Store(next)
+	k.readers.last.Store(next)
+	return next
 }
 
 // pairWith returns the key that this node has with another identity, or nil.
@@ -99,7 +114,7 @@ func (k *keys) pairWith(other identity.PublicKey) []byte {
 }
 
 // Readers stands for the nodes that can open the manifests which this one writes.
-func (k *keys) Readers() string { return k.readers.Load().name }
+func (k *keys) Readers() string { return k.presentReaders().name }
 
 // wrap takes content in pieces. A copy of a block is large, so those are gathered once, and sealed where they stay.
 func (k *keys) wrap(to *readers, key []byte, name string, content ...[]byte) []byte {

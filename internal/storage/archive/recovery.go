@@ -68,7 +68,7 @@ func (r Recovery) Put(ctx context.Context, name string, content ...[]byte) error
 func (r Recovery) wrap(name string, content [][]byte) []byte {
 	key := make([]byte, keyBytes)
 	_, _ = rand.Read(key) // It never fails.
-	return r.archive.wrap(r.archive.readers.Load(), key, r.prefix+name, content...)
+	return r.archive.wrap(r.archive.presentReaders(), key, r.prefix+name, content...)
 }
 
 // PutUnder is Put for an object that whoever has a key can open.

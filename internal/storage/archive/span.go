@@ -117,7 +117,7 @@ func (s Span) readManifest(ctx context.Context, o object) (page []byte, opens bo
 
 // HasManifest reports whether the manifest for the present nodes has a page, and gives this node the span's key.
 func (s Span) HasManifest(ctx context.Context, page []byte) (bool, error) {
-	found, opens, err := s.readManifest(ctx, object{name: s.manifestName(s.archive.readers.Load())})
+	found, opens, err := s.readManifest(ctx, object{name: s.manifestName(s.archive.presentReaders())})
 	if IsLoss(err) {
 		return false, nil
 	}
@@ -126,7 +126,7 @@ func (s Span) HasManifest(ctx context.Context, page []byte) (bool, error) {
 
 // ListsManifest reports whether there was a manifest for the present nodes, which may be damaged.
 func (c *Copy) ListsManifest() bool {
-	name := c.manifestName(c.archive.readers.Load())
+	name := c.manifestName(c.archive.presentReaders())
 	return slices.ContainsFunc(c.manifests, func(o object) bool { return o.name == name })
 }
 

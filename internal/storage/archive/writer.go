@@ -50,7 +50,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 
 // PutManifest writes the span's page, and its key for each of the present nodes.
 func (s Span) PutManifest(ctx context.Context, page []byte) error {
-	to := s.archive.readers.Load()
+	to := s.archive.presentReaders()
 	return s.put(ctx, s.manifestName(to), s.archive.wrap(to, s.key[:], s.manifestName(to), page))
 }
 

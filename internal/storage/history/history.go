@@ -32,6 +32,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/catalog"
@@ -40,6 +41,7 @@ import (
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -99,6 +101,9 @@ type Config struct {
 	// Siblings are the ledger's other nodes, which know this one by Key.
 	Siblings *ledger.List
 	Key      ed25519.PrivateKey
+	// Listed, if set, gives the ledger's nodes once its OwnRecord is heeded, or nil if it has published none.
+	Listed    func(own *member.Record) []identity.PublicKey
+	OwnRecord func(kv.Reader) *member.Record
 	// Vouch reports whether one of the named siblings must be sound. If it is nil, every node counts as a validator.
 	Vouch func(ctx context.Context, siblings []string) bool
 	// Verify, if set, checks the attestation of a block's statements.
@@ -199,7 +204,8 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 		follow("cannot give the archive's keys to the present nodes", h.shareKeys)
 		follow("cannot tell whether the archive keeps versions", h.watchBucket)
 	}
-	h.unwatch = config.Siblings.Watch(h.relist)
+	unwatch := config.Siblings.Watch(h.relist)
+	h.unwatch = func() { unwatch(); h.leaveReaders() }
 	return h, nil
 }
 

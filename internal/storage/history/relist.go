@@ -3,7 +3,6 @@ package history
 import (
 	"slices"
 
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -22,11 +21,7 @@ func (h *History) relist(siblings []ledger.Node) {
 	if h.archive == nil || h.config.Siblings == nil {
 		return
 	}
-	nodes := []identity.PublicKey{identity.Public(h.config.Key)}
-	for _, sibling := range siblings {
-		nodes = append(nodes, sibling.Key)
-	}
-	h.archive.SetNodes(nodes)
+	h.archive.FollowNodes(h.readers)
 	readers := h.archive.Readers()
 	if h.progress.get().Readers == readers {
 		return

@@ -139,7 +139,8 @@ type service struct{ *History }
 
 func (s service) authorize(ctx context.Context) error {
 	caller, known := rpcserver.Caller(ctx)
-	if !known || !slices.ContainsFunc(s.config.Siblings.Get(), func(n ledger.Node) bool { return n.Key == caller }) {
+	isCaller := func(n ledger.Node) bool { return n.Key == caller }
+	if !known || !slices.ContainsFunc(s.config.Siblings.Get(), isCaller) || s.IsRemoved(caller) {
 		return connect.NewError(connect.CodePermissionDenied, "only the ledger's own nodes may read its history")
 	}
 	return nil
