@@ -173,6 +173,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
 - [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
+- [early-streams-cut-a-gateway-off](early-streams-cut-a-gateway-off.md): Idle streams of early offers cut their gateway off.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
 - [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
@@ -278,6 +279,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
 - [invented-services-blind-doctor](invented-services-blind-doctor.md): A peer's made-up services hid other peers' rollbacks.
+- [invented-services-fill-the-catalog](invented-services-fill-the-catalog.md): Calls to invented services exhausted their destination's memory.
 - [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
 - [invocations-overfill-a-block](invocations-overfill-a-block.md): Small invocations, or the end of an outage, made a block of any size.
 - [json-offers-outgrow-grpc-limit](json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
@@ -735,6 +737,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
+- [stray-vote-spoils-a-batch](stray-vote-spoils-a-batch.md): One worker's stray vote failed other tokens' calls.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -21,6 +22,9 @@ func (x *execution) list(events route.Hash, seed route.Seed) {
 	registered := x.broker.View(x.draft).Registry()
 	if registered.InForce().Rules < catalog.Rules {
 		return
+	}
+	if registered.InForce().Rules >= registry.GuardedRules {
+		catalog.FoldFrom(x.draft, x.last.GetHeight())
 	}
 	catalog.AddPrevious(x.draft, x.last, x.lastTopics, events, seed)
 	if testimony := x.riders.testimony; len(testimony) > 0 {

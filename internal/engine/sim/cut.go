@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -113,8 +114,11 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 
 // list adds a block that has ended to the catalog, and with it some spans from before that began.
 func (c *chain) list(draft *store.Draft, record *ledgerv1.Block) {
-	if c.broker.View(draft).Registry().InForce().Rules < catalog.Rules {
+	rules := c.broker.View(draft).Registry().InForce().Rules
+	if rules < catalog.Rules {
 		return
+	} else if rules >= registry.GuardedRules {
+		catalog.FoldFrom(draft, record.GetHeight())
 	}
 	var seed route.Seed
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail

@@ -133,6 +133,9 @@ type Entry struct {
 // Add admits the entries in order, numbered from first. Each gets one reply in box, now or later.
 // It copies the payloads of the calls that it admits.
 func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused int) {
+	for i := range entries {
+		entries[i].Check(uint32(entries[i].Op.Lane)) // It may have been changed since its caller checked it.
+	}
 	var refusals []Reply
 	s.mu.Lock()
 	q, now := &s.queue, time.Now()

@@ -35,6 +35,7 @@ const (
 	stateTag = 'T'
 
 	entryKind  = 'e' // span: its Entry
+	foldKind   = 'f' // zero: the first height whose line is folded
 	lineKind   = 'l' // height, modulo recentLines: a block's line
 	eventsKind = 'p' // zero: the digest of the last block's events, until that block has a line
 	tallyKind  = 't' // span: each validator's key and the digest that it has testified to, until the span is entered
@@ -104,7 +105,7 @@ func AddPrevious(state kv.Store, previous *ledgerv1.Block, topics []Topic, event
 }
 
 func add(state kv.Store, line Line, seed route.Seed) {
-	state.Set(stateKey(lineKind, line.Height%recentLines), line.encode())
+	state.Set(stateKey(lineKind, line.Height%recentLines), AsListed(state, line).encode())
 	span := SpanOf(line.Height)
 	if line.Height != LastOf(span) {
 		return

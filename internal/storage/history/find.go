@@ -33,9 +33,9 @@ func consecutive(from uint64) (heights []uint64) {
 // firstHeights returns mostHeights blocks that may answer a request, whatever its end.
 func (h *History) firstHeights(request *ledgerv1.FindRequest) ([]uint64, error) {
 	questions := map[catalog.Topic]bool{}
-	services := request.GetServices()
-	if len(services) == 0 {
-		services = []string{""}
+	services := []string{""}
+	if named := request.GetServices(); len(named) > 0 {
+		services = append(slices.Clip(named), catalog.AnyService)
 	}
 	for _, service := range services {
 		questions[catalog.Topic{

@@ -94,7 +94,7 @@ func (h *History) extendSpan(block *ledgerv1.Block) {
 func (h *History) extendSpanBy(timeMs int64, topics []catalog.Topic) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.open.Add(timeMs, topics)
+	h.open.Add(timeMs, catalog.Folded(topics))
 }
 
 func (h *History) closeSpan(whole *catalog.Summary) error {

@@ -109,6 +109,9 @@ func (h *History) pageFrom(span uint64, blockAt func(uint64) (*ledgerv1.Block, e
 				return nil
 			}
 			line = catalog.LineOf(block)
+			if h.disk.View(func(state kv.Reader) { line = catalog.AsListed(state, line) }) != nil {
+				return nil
+			}
 		}
 		page.Add(line)
 	}

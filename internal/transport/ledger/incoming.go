@@ -155,10 +155,3 @@ func (all echoes) add(
 
 // echoOverhead is about the memory that a decoded call takes beyond its encoding.
 const echoOverhead = 512
-
-// Incoming is the Client's.
-func (l *Lasting) Incoming(
-	ctx context.Context, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
-) {
-	l.onEach(ctx, func(ctx context.Context, c *Client) { c.Incoming(ctx, request, handle) })
-}

@@ -18,7 +18,8 @@ type List = live.Value[[]Node]
 // Lasting is a gateway's client. It has a Client for each list of nodes in turn, and a request that a change
 // overtakes is made again on the next. Its methods are otherwise the Client's. See journal/live-nodes.md.
 type Lasting struct {
-	unwatch func()
+	unwatch   func()
+	audiences audiences
 
 	mu     sync.RWMutex
 	client *Client
