@@ -210,15 +210,10 @@ func TestEveryKeyIsReplacedInItsTokenUnderLoad(t *testing.T) {
 	for _, node := range m.nodes {
 		m.awaitLog(node, "validator set", 2)
 	}
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		keys := m.maker.Run("keys")
-		if strings.Count(keys, "\n") == 4 && strings.Count(keys, "held by") == 4 &&
-			!strings.Contains(keys, former[0].String()) {
-			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("the retired keys are not destroyed:\n%s", keys)
-		}
-	}
+	m.awaitKeys("the retired keys are destroyed", func(keys string) bool {
+		return strings.Count(keys, "\n") == 4 && strings.Count(keys, "held by") == 4 &&
+			!strings.Contains(keys, former[0].String())
+	})
 	m.Must(filepath.WalkDir(m.Layout.Keys, func(path string, _ fs.DirEntry, err error) error {
 		file, _ := os.ReadFile(path)
 		if name := strings.TrimPrefix(path, m.Layout.Keys); strings.Contains(string(file), "PRIVATE KEY") &&

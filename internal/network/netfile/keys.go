@@ -74,11 +74,12 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 		fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
 }
 
-// DeleteValidator takes a validator key from this machine's nodes, and reports whether any had it.
-func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey) (held bool, err error) {
+// DeleteValidator takes a validator key from this machine's nodes, and reports whether any had it. The file of an
+// outside key stays until that is destroyed. Only the node's own signer shows so by lacking it.
+func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey, asItsNode bool) (held bool, err error) {
 	for node := l.Holder(ledger, key); node >= 0 && err == nil; node = l.Holder(ledger, key) {
 		dir := l.SigningKeys(ledger, node)
-		if err := signer.Destroy(keyFile(dir, key)); err != nil {
+		if err := signer.Destroy(keyFile(dir, key)); err != nil && (!asItsNode || !errors.Is(err, signer.ErrUnknown)) {
 			return true, err
 		}
 		// A node and its admin's command may both be deleting it.

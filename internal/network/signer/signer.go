@@ -127,8 +127,8 @@ func Load(path string) (crypto.Signer, error) {
 	return &Key{l, identity.PublicKey(block.Bytes)}, nil
 }
 
-// Destroy has the signer destroy the key of a file, if that is an outside key. One that another signer holds is left to
-// that one's node.
+// Destroy has the signer destroy the key of a file, if that is an outside key. ErrHeld and ErrUnknown say that it
+// may still be in a token, out of this signer's reach.
 func Destroy(path string) error {
 	if file, err := os.ReadFile(path); errors.Is(err, fs.ErrNotExist) ||
 		err == nil && !bytes.Contains(file, []byte(identity.OutsideKey)) {
@@ -139,7 +139,7 @@ func Destroy(path string) error {
 	if outside {
 		_, err = key.link.ask(context.Background(), DestroyPath, Message{Key: key.public})
 	}
-	if errors.Is(err, ErrUnknown) || errors.Is(err, ErrHeld) || !outside && errors.Is(err, fs.ErrNotExist) {
+	if !outside && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

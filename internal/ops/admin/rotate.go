@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -76,8 +78,10 @@ func (a *Admin) DeleteRetired(
 		return nil, err
 	}
 	for _, key := range Without(slices.Concat(former, seated), append(ValidatorsOf(current), ValidatorsOf(latest)...)) {
-		held, err := a.layout.DeleteValidator(a.Ledger, key)
-		if err != nil {
+		held, err := a.layout.DeleteValidator(a.Ledger, key, false)
+		if errors.Is(err, signer.ErrHeld) || errors.Is(err, signer.ErrUnknown) {
+			continue // It is left to its node.
+		} else if err != nil {
 			return deleted, err
 		} else if held {
 			deleted = append(deleted, key)

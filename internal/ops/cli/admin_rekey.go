@@ -48,12 +48,15 @@ func (s *session) needsApprovals(ctx context.Context, ledger string) (needs bool
 
 func (s *session) rekey(ctx context.Context, ledger, change string) error {
 	return s.on(ledger, change, func(client *admin.Admin) (uint64, error) {
+		if err := client.DropUnusedFileKey(ctx, s.layout().AdminKey(ledger)); err != nil {
+			return 0, err
+		}
 		key, height, err := client.Rekey(ctx)
 		if err != nil {
 			return 0, hint.Next(err, "keep every file in %s, and run this again", s.layout().LedgerKeys(ledger))
 		}
 		s.result.Details["admin"], s.result.Details["key_file"] = key, s.layout().AdminKey(ledger)
 		s.result.Next = "back up the new key; if the old one leaked, check what is registered with `ferry admin show`"
-		return height, nil
+		return height, admin.CheckInSigner(s.layout().AdminKey(ledger))
 	})
 }

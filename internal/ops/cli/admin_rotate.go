@@ -144,8 +144,11 @@ func (s *session) retireKeys(ctx context.Context, ledger string, retired, wereHe
 		return err
 	}); err != nil {
 		s.result.Details["not_deleted_because"] = err.Error()
-	} else {
-		deleted = append(deleted, admin.Without(wereHere, deleted)...)
+	}
+	for _, key := range admin.Without(wereHere, deleted) {
+		if s.layout().Holder(s.network.Ledger(ledger), key) < 0 {
+			deleted = append(deleted, key)
+		}
 	}
 	if len(deleted) > 0 {
 		s.result.Details["retired_keys_deleted"] = deleted
@@ -153,8 +156,9 @@ func (s *session) retireKeys(ctx context.Context, ledger string, retired, wereHe
 	s.result.Next = "back up the new keys, and delete the retired ones from your backups"
 	if left := admin.Without(retired, deleted); len(left) > 0 {
 		s.result.Details["retired_keys_left"] = left
-		s.result.Next += "; a running node deletes its own, but where one is down or its keys are read-only, run " +
-			"`sync` and delete validators/KEY.key, since a retired key can still forge old blocks"
+		s.result.Next += "; a running node deletes its own, but where one stays down or its keys are read-only, run " +
+			"`sync` and delete validators/KEY.key and any such key in its HSM, since a retired key can still forge " +
+			"old blocks"
 	}
 }
 

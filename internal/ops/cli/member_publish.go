@@ -65,7 +65,7 @@ Either way, each other member then approves the key with "ferry member approve".
 			err = s.publishUnder(ctx, signing, name, "publish the record", func(*draftRecord) error { return nil })
 		}
 		if err == nil && *newKey {
-			err = identity.Confirm(path)
+			err = cmp.Or(identity.Confirm(path), admin.CheckInSigner(path))
 		}
 		if err != nil {
 			return err
@@ -90,8 +90,10 @@ func (s *session) nextRecordKey(ctx context.Context, name string) (string, error
 		isUnder := func(record *member.Record) bool { return record != nil && record.Key == identity.Public(found) }
 		if err := s.asAdmin(name, func(client *admin.Admin) error {
 			made, err := client.Made(ctx)
-			if !slices.ContainsFunc(made, func(c registry.Change) bool { return isUnder(c.SetMember) }) {
+			if err != nil {
 				return err
+			} else if !slices.ContainsFunc(made, func(c registry.Change) bool { return isUnder(c.SetMember) }) {
+				return client.DropUnusedFileKey(ctx, path)
 			}
 			if current, err := client.Latest(ctx); err != nil || isUnder(current.Member(name)) {
 				return err

@@ -34,7 +34,7 @@ func (p *process) deleteRetired(
 			if slices.Contains(seated, key) {
 				continue
 			}
-			if held, err := p.Layout.DeleteValidator(&alone, key); err != nil {
+			if held, err := p.Layout.DeleteValidator(&alone, key, true); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%w: %w", host.ErrRetiredKeyLeft, err))
 			} else if held {
 				p.Logger.Info("deleted a retired validator key", "key", key)

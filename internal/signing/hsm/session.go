@@ -14,7 +14,6 @@ import (
 	"github.com/miekg/pkcs11"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/signer"
 )
 
 // Config says how to reach a token. Errors name its fields as ferry-signer's flags do.
@@ -120,12 +119,11 @@ func (t *Token) showPIN() error {
 	return err
 }
 
-// inSession tries once more in a new session, since a token forgets its sessions when it restarts.
+// inSession tries once more in a new session, since a token forgets its sessions when it restarts. It may then hide
+// its keys and give no error, so only a new session shows that it lacks one.
 func (t *Token) inSession(do func() error) error {
-	if t.pairs != nil {
-		if err := do(); err == nil || errors.Is(err, signer.ErrUnknown) {
-			return err
-		}
+	if t.pairs != nil && do() == nil {
+		return nil
 	}
 	t.pairs = nil
 	if err := t.logIn(); err != nil {
