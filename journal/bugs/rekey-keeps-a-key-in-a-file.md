@@ -4,6 +4,6 @@ A tester, a model, ran it without `$FERRY_SIGNER`, withdrew that, and ran it aga
 
 **Cause.** A run goes on with the key that an earlier one made, since the ledger may have it, whatever kind that is.
 
-**Fix.** While a signer is named, such a key is deleted unless the admins' log has it as made or waiting. If it has, the command finishes that change and then fails, saying to run it again. That costs nothing otherwise.
+**Fix.** While a signer is named, such a key is set aside unless the admins' log has it as made or waiting. If it has, the command finishes that change and then fails, saying to run it again. That costs nothing otherwise.
 
 **Test.** `TestAKeyThatAnEarlierRunLeftInAFileDoesNotTakeTheSignersPlace`.

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// DropUnusedFileKey comes before a command replaces the key at path. While a signer is named, it deletes a key that an
-// earlier run made in a file, unless the ledger has that or may yet take it.
+// DropUnusedFileKey comes before a command replaces the key at path. While a signer is named, it sets aside a key that
+// an earlier run made in a file, unless the ledger has that or may yet take it.
 func (a *Admin) DropUnusedFileKey(ctx context.Context, path string) error {
 	pending := path + identity.PendingSuffix
 	key, inFile := keyOutsideSigner(pending)
@@ -37,7 +37,7 @@ func (a *Admin) DropUnusedFileKey(ctx context.Context, path string) error {
 	}) {
 		return err
 	}
-	return os.Remove(pending)
+	return os.Rename(pending, path+".unused") // A change that names it may still be in some mempool.
 }
 
 // CheckInSigner follows that command, which may have had to finish with such a key.
