@@ -463,3 +463,22 @@ func TestA4AnAppCanTellThatACalleeHasOnlyNamedItsDocument(t *testing.T) {
 	}
 	openbug.Shows(t, "A callee can name in its result a document that only its caller has", wrong)
 }
+
+func TestR29AnAgreedOutcomeNamesItsResultsDocuments(t *testing.T) {
+	o, f := newOfficesUnder(t, document.Rules, nil, nil), &fixture{T: t}
+	index := o.port.Do(attaching("k", "customs/worker"))[0].Index
+	f.suspendPeer(o.port, "customs")
+	with := func(refs ...document.Ref) registry.Change {
+		return signedFor(o.port, registry.Settlement{Peer: "customs", Calls: []registry.Agreed{{
+			From: broker.Echo, To: broker.Worker, First: index, Count: 1, Attachments: registry.AttachmentsOf(refs),
+		}}})
+	}
+	f.rejects(o.port, with(bill), registry.ErrNotAChange.Error())
+	raise(o.port)
+	f.rejects(o.port, with(bill, bill), "each once")
+	f.admin(o.port, with(bill))
+	if got := o.expectOutcome("k", contract.Executed, ""); !slices.Equal(got.ResultAttachments, document.Refs{bill}) ||
+		recordAt(o.port, broker.Echo, bill).Wanted {
+		t.Errorf("the outcome names %v, or port waits for that", got.ResultAttachments)
+	}
+}

@@ -21,7 +21,7 @@ const (
 	codeErased        = "document_erased"
 	codeNoDocument    = "no_document"
 	// codeNoRoom goes with the hold of a call whose documents wait for others of its peer's.
-	codeNoRoom = "no_room"
+	codeNoRoom = document.NoRoom
 	// codeHasAttachments goes with the hold of a call that only some workers are offered.
 	codeHasAttachments = "has_attachments"
 )

@@ -130,6 +130,7 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 	// Once a deal is committing, its outcome is that of its other legs, which may have committed.
 	var committing *deal
 	if !c.call.leg {
+		message.parcel = outcome.Parcel()
 		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
 	} else if d := b.deal(c.deal); d.committing && !d.ended && !b.isNews(d, p, outcome) {
 		committing, message.reason, message.body = d, contract.Pending, nil

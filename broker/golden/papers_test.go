@@ -60,6 +60,24 @@ func documentsInLine(w *world) {
 	}
 }
 
+// A settlement's outcome names a document, which nobody then waits for.
+func settledDocument(w *world) {
+	s := w.stage("ab", clerk())
+	s.do(s.a, s.call("b/app", "open"))
+	peer := *s.a.View().Registry().Peer("b")
+	peer.Suspended = true
+	settlement := registry.Settlement{Peer: "b", Calls: []registry.Agreed{{
+		From: "app", To: "app", First: 1, Count: 1,
+		Attachments: registry.AttachmentsOf(document.Refs{brokertest.Document("a permit")}),
+	}}}
+	receiver, _, _ := s.a.View().Receiver("b")
+	settlement.Heard = receiver.Cursor.Link
+	settlement.Sign(receiver.Network, "a", brokertest.Key("the admin of b"))
+	s.change(s.a, registry.Change{SetPeer: &peer}, registry.Change{Settle: &settlement})
+	s.is(s.a.Outcomes()[0].ResultAttachments, settlement.Calls[0].Attachments.Refs())
+	s.is(len(s.a.Arrivals()), 0)
+}
+
 // A leap of the clock fires no timer and forgets no key. A restart's unseen time fires the timer alone.
 func leaps(w *world) {
 	s := w.stage("ab", clerk())

@@ -676,6 +676,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settled-ledger-runs-its-mempool](settled-ledger-runs-its-mempool.md): A ledger that had been settled with ran what waited in its mempools.
 - [settled-member-passes-for-active](settled-member-passes-for-active.md): A member that had been settled with still passed for active.
 - [settled-member-returns-and-executes-refunded-calls](settled-member-returns-and-executes-refunded-calls.md): A ledger that had been settled with ran again.
+- [settlement-drops-a-results-documents](settlement-drops-a-results-documents.md): A settlement dropped a result's documents.
 - [settlement-cannot-read-an-older-archive](settlement-cannot-read-an-older-archive.md): An archive from before rules 5 passed for an empty one.
 - [settlement-contradicts-a-receipt](settlement-contradicts-a-receipt.md): A settlement that contradicted a receipt was said to be applied.
 - [settlement-heeds-an-abandoned-backup](settlement-heeds-an-abandoned-backup.md): A settlement took verdicts from an abandoned history.

@@ -75,5 +75,8 @@ func (s *Settlement) Backs(o *event.Outcome) error {
 	if !alike || o.Deal == nil && (reason != o.Reason || !bytes.Equal(call.Result, o.Result)) {
 		return fmt.Errorf("the settlement has the call as %s, with the result %.80q", reason, call.Result)
 	}
+	if !slices.Equal(call.Attachments.Refs(), o.ResultAttachments) {
+		return errors.New("the settlement gives the call's result other documents")
+	}
 	return nil
 }

@@ -113,6 +113,10 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 		return 0, err
 	}
 	for _, part := range parts {
+		if current.InForce().Rules < part.Rules() {
+			return 0, hint.Next(fmt.Errorf("some results have documents, which only rules %d name in an outcome",
+				part.Rules()), "run `ferry admin upgrade %s`, and apply the file again", a.Ledger.Name)
+		}
 		if err := current.CheckSettlement(a.network.Name, a.Ledger.Name, part); err != nil {
 			return 0, hint.Next(err, "have the admin of %s sign this file as it is", s.Gone)
 		}

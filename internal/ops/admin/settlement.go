@@ -21,6 +21,8 @@ const (
 	outcomeOpen, outcomeRolledBack = "open", "rolled-back"
 	// partBytes leaves a part room for its other fields, and callBytes is the most that a call takes beside its result.
 	partBytes, callBytes = limit.PayloadBytes - 1<<10, 256
+	// attachmentBytes is the most that each document of a result adds.
+	attachmentBytes = 112
 )
 
 // Settlement is the file that two members' admins pass between them. It stands for one registry.Settlement or more.
@@ -54,6 +56,8 @@ type SettledCall struct {
 	Outcome  string `json:"outcome"`
 	Result   []byte `json:"result,omitempty"`
 	Attested bool   `json:"attested,omitempty"`
+	// Attachments are the result's. Only a copy of the gone ledger gives any.
+	Attachments registry.Attachments `json:"attachments,omitempty"`
 	// Deadline is in a draft if it was still to come. A signed file has none, so that earlier releases can read that.
 	Deadline time.Time `json:"deadline,omitzero"`
 
@@ -79,7 +83,9 @@ func (c *SettledCall) reason() (contract.Reason, error) {
 	return 0, fmt.Errorf("%v has the outcome %.40q, which is neither executed nor rolled-back", c, c.Outcome)
 }
 
-func (c *SettledCall) size() int { return callBytes + base64.StdEncoding.EncodedLen(len(c.Result)) }
+func (c *SettledCall) size() int {
+	return callBytes + base64.StdEncoding.EncodedLen(len(c.Result)) + attachmentBytes*len(c.Attachments)
+}
 
 // Pairs lists those of the calls.
 func (s *Settlement) Pairs() (pairs []route.Pair) {
@@ -92,7 +98,7 @@ func (s *Settlement) Pairs() (pairs []route.Pair) {
 // Unheed forgets what copies have shown, and what the file says that they have.
 func (s *Settlement) Unheed() {
 	for i := range s.Calls {
-		s.Calls[i].Attested, s.Calls[i].isCopied = false, false
+		s.Calls[i].Attested, s.Calls[i].isCopied, s.Calls[i].Attachments = false, false, nil
 	}
 	s.Committed = nil
 }
@@ -131,9 +137,10 @@ func (c *SettledCall) heed(verdict *route.Message) error {
 	} else if written && (reason == contract.Executed) != (verdict.Reason == contract.Executed) {
 		return fmt.Errorf("%v is to be %s, and the ledger's own verdict on it is: %s", c, c.Outcome, verdict.Reason)
 	}
+	c.Attachments = registry.AttachmentsOf(verdict.Documents())
 	// The admins must write the outcome of a call whose result no change can hold, and it then has theirs.
-	if whole := (SettledCall{Result: verdict.Body}); whole.size() <= partBytes || !written ||
-		bytes.Equal(c.Result, verdict.Body) {
+	whole := SettledCall{Result: verdict.Body, Attachments: c.Attachments}
+	if whole.size() <= partBytes || !written || bytes.Equal(c.Result, verdict.Body) {
 		c.Result, c.isCopied = slices.Clone(verdict.Body), true
 	}
 	c.Outcome, c.Attested = verdict.Reason.String(), true
@@ -256,7 +263,7 @@ func (s *Settlement) Parts() ([]*registry.Settlement, error) {
 		}
 		next := registry.Agreed{
 			From: call.From, To: call.To, Lane: call.Lane, First: call.Index, Count: 1, Reason: reason,
-			Result: call.Result, Attested: call.Attested,
+			Result: call.Result, Attested: call.Attested, Attachments: call.Attachments,
 		}
 		count++
 		if count <= registry.MostSettled && len(part.Calls) > 0 && extend(&part.Calls[len(part.Calls)-1], &next) {
@@ -280,7 +287,8 @@ func byPlace(a, b SettledCall) int {
 
 // extend adds a call to a run that it follows and ends like.
 func extend(run, next *registry.Agreed) bool {
-	follows := run.Pair() == next.Pair() && run.First+run.Count == next.First
+	follows := run.Pair() == next.Pair() && run.First+run.Count == next.First &&
+		len(run.Attachments)+len(next.Attachments) == 0
 	if !follows || run.Reason != next.Reason || run.Attested != next.Attested || !bytes.Equal(run.Result, next.Result) {
 		return false
 	}

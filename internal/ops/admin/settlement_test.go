@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -160,6 +161,7 @@ func TestASettlementBacksOnlyTheOutcomesThatWereSigned(t *testing.T) {
 		"deal's verdict":  func(s *Settlement, o *event.Outcome) { asDeal(s, o); o.Reason = contract.Failed },
 		"verdict":         func(_ *Settlement, o *event.Outcome) { o.Reason = contract.Cancelled },
 		"result":          func(_ *Settlement, o *event.Outcome) { o.Result = nil },
+		"documents":       func(_ *Settlement, o *event.Outcome) { o.ResultAttachments = document.Refs{{Size: 1}} },
 		"index":           func(_ *Settlement, o *event.Outcome) { o.Index++ },
 		"peer":            func(_ *Settlement, o *event.Outcome) { o.Peer = "mint" },
 		"edited to fit":   func(s *Settlement, o *event.Outcome) { s.Calls[0].Result, o.Result = nil, nil },
@@ -192,5 +194,25 @@ func TestASettlementBacksOnlyTheOutcomesThatWereSigned(t *testing.T) {
 		if err := s.Backs(o); (err == nil) != strings.HasPrefix(name, "true") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestASettlementKeepsAResultsDocuments(t *testing.T) {
+	s := &Settlement{Network: "test", Ledger: "bank", Gone: "port"}
+	permit := document.Parcel{Refs: document.Refs{{ID: document.ID{1}, Size: 7}}}
+	var verdicts []route.Message
+	for index, parcel := range [][]byte{permit.Encode(), permit.Encode(), nil} {
+		call := SettledCall{From: "pay", To: "gate", Index: uint64(index + 1), Outcome: outcomeOpen}
+		call.Attachments = registry.Attachments{{Size: 1}} // The survivor has made that up.
+		s.Calls = append(s.Calls, call)
+		verdicts = append(verdicts, route.Message{Kind: route.Receipt, Pair: call.pair(), Index: call.Index, Parcel: parcel})
+	}
+	s.Unheed()
+	if err := s.Heed(slices.Values(verdicts)); err != nil {
+		t.Fatal(err)
+	}
+	agreed := signedParts(t, s)[0].Calls
+	if len(agreed) != 3 || !slices.Equal(agreed[1].Attachments.Refs(), permit.Refs) || agreed[2].Attachments != nil {
+		t.Errorf("the change has %+v", agreed)
 	}
 }

@@ -28,13 +28,15 @@ func printSettlement(cmd *cobra.Command, s *admin.Settlement, path, next string)
 		Calls    int    `json:"calls"`
 		Executed int    `json:"executed"`
 		Attested int    `json:"attested"`
+		// Documents counts those of the results.
+		Documents int `json:"documents"`
 	}
 	tally.File, tally.Calls = path, len(s.Calls)
 	for _, call := range s.Calls {
 		if call.Outcome == "executed" {
 			tally.Executed++
 		}
-		if call.Attested {
+		if tally.Documents += len(call.Attachments); call.Attested {
 			tally.Attested++
 		}
 	}
@@ -43,6 +45,10 @@ func printSettlement(cmd *cobra.Command, s *admin.Settlement, path, next string)
 		if s.Signatures != nil {
 			fmt.Fprintf(w, "Executed: %d. Rolled back: %d. With the verdict of %s itself: %d.\n", tally.Executed,
 				tally.Calls-tally.Executed, s.Gone, tally.Attested)
+		}
+		if tally.Documents > 0 {
+			fmt.Fprintf(w, "The results name %s, which %s cannot fetch: pass them on from the store of %s.\n",
+				count(tally.Documents, "document"), s.Ledger, s.Gone)
 		}
 		fmt.Fprintln(w, "next:", next)
 	})

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/document"
 )
 
 // Kind is a kind of problem.
@@ -242,7 +243,7 @@ func hold(e *PairEnd) Finding {
 	case HoldDocument:
 		id, trouble, _ := strings.Cut(e.HoldDetail, ": ")
 		f.Problem = fmt.Sprintf("index %d has waited %v for its document %.64s", e.Head(), held, id)
-		if trouble == "no_room" {
+		if trouble == document.NoRoom {
 			f.Problem += ", behind other documents of " + f.From
 		} else if trouble != "" {
 			f.Problem += ": " + quote(trouble)

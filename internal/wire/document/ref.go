@@ -19,6 +19,9 @@ import (
 // Rules is the first version of the rules that has documents.
 const Rules = 7
 
+// NoRoom follows the ID in the hold of a call whose documents wait for others of its peer's.
+const NoRoom = "no_room"
+
 // ID names a document on every ledger.
 type ID [32]byte
 

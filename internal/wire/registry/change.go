@@ -136,7 +136,7 @@ func (c Change) Rules() uint32 {
 		return EndorserRules
 	}
 	if c.Settle != nil {
-		return SettlementRules
+		return c.Settle.Rules()
 	}
 	if c.SetPace != nil {
 		return PaceRules

@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -54,6 +56,44 @@ type Agreed struct {
 	Result []byte          `json:"result,omitempty"`
 	// Attested says that this is the peer's own verdict, as a copy of its ledger has it.
 	Attested bool `json:"attested,omitempty"`
+	// Attachments are the result's, and need GuardedRules. Only a single call has any.
+	Attachments Attachments `json:"attachments,omitempty"`
+}
+
+// Attachment names a document that the ledger can no longer fetch.
+type Attachment struct {
+	ID   Key    `json:"id"`
+	Size uint64 `json:"size"`
+}
+
+// Attachments are those of one result.
+type Attachments []Attachment
+
+// AttachmentsOf is the inverse of Refs.
+func AttachmentsOf(refs document.Refs) (all Attachments) {
+	for _, ref := range refs {
+		all = append(all, Attachment{Key(ref.ID), ref.Size})
+	}
+	return all
+}
+
+// Refs are the attachments as a block has them.
+func (all Attachments) Refs() (refs document.Refs) {
+	for _, a := range all {
+		refs = append(refs, document.Ref{ID: document.ID(a.ID), Size: a.Size})
+	}
+	return refs
+}
+
+// Parcel is that of the receipt which the outcome stands for. It has no secret, since nobody is left to ask.
+func (a *Agreed) Parcel() []byte { return (&document.Parcel{Refs: a.Attachments.Refs()}).Encode() }
+
+// Rules is the first version of the rules that has the settlement.
+func (s *Settlement) Rules() uint32 {
+	if slices.ContainsFunc(s.Calls, func(a Agreed) bool { return len(a.Attachments) > 0 }) {
+		return GuardedRules
+	}
+	return SettlementRules
 }
 
 // Pair is that of the calls.
@@ -97,6 +137,10 @@ func (r *Registry) CheckSettlement(network, ledger string, s *Settlement) error 
 			!route.ValidName(calls.From) || !route.ValidName(calls.To) {
 			return fmt.Errorf("a settlement has at most %d calls, each with a pair, an index and an outcome",
 				MostSettled)
+		}
+		if _, err := document.DecodeParcel(calls.Parcel()); len(calls.Attachments) > 0 &&
+			(err != nil || calls.Count != 1 || calls.Reason != contract.Executed) {
+			return errors.New("only the result of one executed call has attachments, each once and with its size")
 		}
 		left -= calls.Count
 	}
