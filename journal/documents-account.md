@@ -32,3 +32,4 @@ Their records are read as they are, and new fields come at the end. Their calls'
 
 `Block.Audit` recounts every count of the account from its records. Random histories run it after each block, with quotas that change, erasures, lost transfers, leaps and weeks that pass, and half of them upgrade midway.
 They also check that no verdict names a document that its service lacks, that no period ends early, and that nothing is left at the end. Eight seeds run in CI, and 300 passed once.
+A run of 25 such histories under rules 7 gave the same writes, events and statements on 0.7.0 as on this code.

@@ -8,4 +8,4 @@ Models found it in plain use, with a document of 1 GiB. `member retire` closed t
 
 **Cost.** A document that can never come holds up a retirement until its caller erases it, or the admin gives `--without`.
 
-**Test.** `TestR21AMemberIsNotDrainedWhileAResultsDocumentIsOnItsWay` and `TestR29NoDocumentIsOnItsWayFromAPeerThatIsGone`.
+**Test.** `TestR21AMemberIsNotDrainedWhileAResultsDocumentIsOnItsWay` and `TestR29NoDocumentIsOnItsWayFromAPeerThatIsGone`, and on processes `TestR21NeitherEndRetiresWhileAResultsDocumentIsOnItsWay`.
