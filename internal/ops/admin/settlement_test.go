@@ -205,7 +205,8 @@ func TestASettlementKeepsAResultsDocuments(t *testing.T) {
 		call := SettledCall{From: "pay", To: "gate", Index: uint64(index + 1), Outcome: outcomeOpen}
 		call.Attachments = registry.Attachments{{Size: 1}} // The survivor has made that up.
 		s.Calls = append(s.Calls, call)
-		verdicts = append(verdicts, route.Message{Kind: route.Receipt, Pair: call.pair(), Index: call.Index, Parcel: parcel})
+		verdicts = append(verdicts,
+			route.Message{Kind: route.Receipt, Pair: call.pair(), Index: call.Index, Parcel: parcel})
 	}
 	s.Unheed()
 	if err := s.Heed(slices.Values(verdicts)); err != nil {
