@@ -128,6 +128,17 @@ func TestANewLedgerSignsNothingThroughAStoreThatCannotFenceIt(t *testing.T) {
 	w.Eventually("doctor", "to copy block 1", "it ignores If-None-Match")
 }
 
+func TestAStoreIsProbedAgainAtEachStart(t *testing.T) {
+	t.Parallel()
+	bucket, heeds := carelessBucket(t)
+	heeds.Store(true)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	w.Eventually("call port/echo bank/echo", "executed")
+	heeds.Store(false)
+	w.Revive(portNodes[0])
+	w.Eventually("doctor", "it ignores If-None-Match")
+}
+
 func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
 	t.Parallel()
 	bucket, heeds := carelessBucket(t)

@@ -58,6 +58,8 @@ type unattested struct {
 	barred bool
 	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
 	withheld, secured bool
+	// succeeded says that the next block is decided, so this one has had an attestation.
+	succeeded bool
 	// published, if set, follows its attestation. So does then, which is for the next block.
 	published, then func()
 }
@@ -100,7 +102,7 @@ func (u *unattested) leave() {
 // nothing while the node has a gate to close. An outside key's signature comes later, and is then sent.
 func (n *node) sign(block *unattested) {
 	key, position := block.seat(n.keys)
-	if key == nil || n.offSite.leaving != nil {
+	if key == nil || n.offSite.leaving != nil && !block.succeeded {
 		return
 	}
 	var ctx context.Context

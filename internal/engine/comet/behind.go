@@ -32,7 +32,11 @@ func (n *node) search() {
 	}
 	n.stopSearch()
 	ctx, cancel := context.WithCancel(n.ctx)
-	n.stopSearch = cancel
+	n.searchedAt, n.awaitsWitness = n.chain.height(), false
+	n.stopSearch = func() {
+		cancel()
+		n.awaitsWitness = false
+	}
 	n.workers.Go(func() {
 		err := n.disk.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
 			n.post(ctx, func() error {
@@ -119,6 +123,7 @@ func (n *node) shareProof(proof *hindsight.Proof) {
 
 func (n *node) takeFinding(found hindsight.Finding) {
 	n.shareProof(found.Proof)
+	n.awaitsWitness = found.Awaited != ""
 	n.core.Searched(found.Awaited)
 }
 

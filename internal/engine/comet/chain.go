@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
@@ -44,8 +45,8 @@ type chain struct {
 	// rules are those of the next block, and services counts those that it begins with.
 	rules    uint32
 	services int
-	// fenced says that the last block or the next is signed only with a gate's leave.
-	fenced bool
+	// fence is that of the last block or the next.
+	fence offsite.Grade
 	// started says that the host has a state.
 	started bool
 	effects recentEffects

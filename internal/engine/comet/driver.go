@@ -95,6 +95,9 @@ func (n *node) advance() error {
 			err = n.takeEarly()
 		}
 		if err == nil {
+			err = n.regainAttestations()
+		}
+		if err == nil {
 			err = n.passParcels()
 		}
 		if err == nil {

@@ -8,9 +8,12 @@ import (
 	"tidewater.example/ferry/internal/engine/offsite"
 )
 
-func (c *chain) noteFence(rules uint32) {
-	c.fenced = c.cfg.History.OffSite && rules >= offsite.FenceRules
+// Fence says how the ledger's blocks under some rules are fenced.
+func (c *Config) Fence(rules uint32) offsite.Grade {
+	return offsite.GradeOf(c.History.Archive, c.History.OffSite, rules)
 }
+
+func (c *chain) noteFence(rules uint32) { c.fence = c.cfg.Fence(rules) }
 
 // depart notes the gates that the node has left. If it has off-site blocks, its keeper closes them.
 func (n *node) depart() (*offsite.Departure, error) {
@@ -66,11 +69,11 @@ func whenStopped(err error) error {
 
 // followFence tells the keeper in which seat the node attests the next block, if in any.
 func (n *node) followFence() {
-	if n.chain.fenced {
+	if n.chain.fence.IsFenced() {
 		seat, _ := n.seatOffSite(n.chain.epoch.Root)
 		seat.Root = n.chain.epoch.Root
 		n.offSite.keeper.Fence(seat)
-		n.offSite.alone.Store(n.cfg.History.Archive.IsBucket())
+		n.offSite.alone.Store(n.chain.fence >= offsite.InBucket)
 	} else if n.cfg.History.OffSite && n.chain.rules > 0 {
 		n.offSite.keeper.Prepare()
 	}

@@ -84,6 +84,9 @@ type node struct {
 	// began is the last block that it had when it first answered, which is final once hasBegun is set.
 	began    uint64
 	hasBegun bool
+	// searchedAt is the last block that it had when its search began, and awaitsWitness says that this holds it up.
+	searchedAt    int64
+	awaitsWitness bool
 
 	// whole says that the history has no gap.
 	whole, tidied                         bool

@@ -194,7 +194,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fenced
+	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fence.IsFenced()
 	noted.IsDecided = n.isDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {

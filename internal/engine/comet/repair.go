@@ -73,7 +73,9 @@ func (n *node) answer(p *peer, height int64, listed []byte) {
 	} else if last := n.chain.attested(); height < last && n.attestationOf(last) != nil {
 		p.send(attestationMessage, last, n.attestationOf(last)) // It proves that the peer must copy.
 	}
-	if b := n.ballot; height == b.height {
+	if b := n.ballot; height == b.height-1 && b.decision != nil && n.chain.waiting(height) != nil {
+		p.send(decisionMessage, b.height, b.decision.encode()) // It shows that the peer may sign again.
+	} else if height == b.height {
 		for _, m := range unlisted(listed, b.proposals, n.core.Votes().All()) {
 			p.send(m.kind, height, m.body)
 		}

@@ -25,9 +25,6 @@ var (
 	errNewPlace = errors.New("the ledger has finished no start with this archive, in this generation")
 )
 
-// IsFenced reports whether a recovery can stop the ledger through its archive.
-func (k *Keeper) IsFenced() bool { return k.fence.seat.Load() != nil }
-
 // CheckCurrent fails unless the archive shows that nobody has taken the node's place: neither a recovery, nor another
 // process with its key. It does nothing unless the ledger is fenced.
 func (k *Keeper) CheckCurrent(ctx context.Context) error {

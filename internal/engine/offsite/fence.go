@@ -17,12 +17,8 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-const (
-	// FenceRules are the first under which a ledger with off-site blocks is fenced.
-	FenceRules = 7
-	// probeAgainAfter spaces the probes of a store that has shown itself unfit.
-	probeAgainAfter = time.Minute
-)
+// probeAgainAfter spaces the probes of a store that has shown itself unfit.
+const probeAgainAfter = time.Minute
 
 var (
 	errNoGate = errors.New("the archive has lost this validator's gate: mount it again, or put back what was deleted " +
@@ -90,7 +86,7 @@ func (k *Keeper) Prepare() {
 // Obstacle says why the node could not sign if the ledger were fenced now, or is "". It names no address.
 func (k *Keeper) Obstacle() string {
 	switch probed := k.fence.probed.Load(); {
-	case k.IsFenced():
+	case k.fence.seat.Load() != nil:
 		return ""
 	case probed == nil:
 		return "its archive has yet to answer a probe"
@@ -200,8 +196,9 @@ func (k *Keeper) checkGate(ctx context.Context, key crypto.Signer, height func()
 	return g, err
 }
 
-// enter opens a validator's gate if the node has never done so in this archive and generation. It then looks for a stop
-// of the whole generation, which may have been written before there was that gate.
+// enter probes the store, which may have changed since the last start. It opens a validator's gate if the node has
+// never done so in this archive and generation. It then looks for a stop of the whole generation, which may have been
+// written before there was that gate.
 func (k *Keeper) enter(ctx context.Context, key crypto.Signer) error {
 	if stop := k.fence.stop.Load(); stop != nil {
 		return stop
@@ -213,6 +210,9 @@ func (k *Keeper) enter(ctx context.Context, key crypto.Signer) error {
 	tag := tagOf(key)
 	if slices.Contains(k.fence.entered, tag) {
 		return nil
+	}
+	if err := k.probe(ctx); err != nil {
+		return err
 	}
 	own := opening{Location: k.location(), Name: k.gatesPrefix() + tag}
 	if err := k.config.Departure.openings.once(own, func(hasLeft bool) error {
@@ -227,15 +227,12 @@ func (k *Keeper) enter(ctx context.Context, key crypto.Signer) error {
 	return nil
 }
 
-// open keeps any floor and stop. Only a node that has itself left an archive may open a gate that was closed.
+// open keeps any floor and stop.
 func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
-	if err := k.probe(ctx); err != nil {
-		return err
-	}
 	return k.changeGate(ctx, own.Name, func(g *gate, lost error) error {
 		if errors.Is(lost, archive.ErrDamaged) {
 			return fmt.Errorf("%w (%w)", errNoGate, lost)
-		} else if g.isLeft(own.Location) && !hasLeft {
+		} else if g.isLeft(own.Location) && !hasLeft && !k.mayReturnTo(g) {
 			return g.left()
 		} else if g.isLeft(own.Location) {
 			g.MovedTo, g.Started = "", false
@@ -244,6 +241,10 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 		return nil
 	})
 }
+
+// mayReturnTo reports whether a node that has no note of leaving may open a gate that was closed. A validator that
+// went on with no gate has only its start to tell it from an old copy, wherever its machine has come from.
+func (k *Keeper) mayReturnTo(g *gate) bool { return g.MovedTo == nowhere && k.hasStarted() }
 
 // markStarted lets a validator's later starts go by this archive alone.
 func (k *Keeper) markStarted(ctx context.Context, key crypto.Signer) error {

@@ -299,3 +299,18 @@ func TestNoMoveGetsPastAStop(t *testing.T) {
 	h.must(os.Rename(h.dir+".away", h.dir))
 	h.want("its next start", cutOff.restart(h.siteAt(next)).sign(3, 0), ErrStopped)
 }
+
+func TestAValidatorThatGaveUpItsGateReturnsOnAnyMachineOnceItHasStarted(t *testing.T) {
+	h := newHistory(t)
+	v := h.validator(0)
+	h.must(v.sign(1, 0))
+	departure, err := Depart(*h.Site, h.generation, false, v.state)
+	h.must(err)
+	_, err = departure.Begin(t.Context())
+	h.must(err)
+	v.state = &Openings{Disk: vfs.Default, Dir: t.TempDir()}
+	h.want("a start that goes by the gate", v.boot(*h.Site).CheckStart(t.Context(), 1), errMoved)
+	h.want("a block before its start is over", v.sign(2, 0), errMoved)
+	v.Started()
+	h.want("a block after it", v.sign(2, 0), nil)
+}
