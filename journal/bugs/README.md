@@ -476,6 +476,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [pending-prints-no-json-object](pending-prints-no-json-object.md): `ferry pending --json` printed a list.
 - [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
 - [postgres-test-server-takes-a-minute-to-start](postgres-test-server-takes-a-minute-to-start.md): A test's PostgreSQL server took a minute to start.
+- [power-cut-during-a-move-halts-the-ledger](power-cut-during-a-move-halts-the-ledger.md): A power cut during a move halted the ledger for good.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
@@ -506,6 +507,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-gives-up-while-nodes-restart](read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [reading-a-simulated-archive-panics](reading-a-simulated-archive-panics.md): `--from archive` panicked for a simulated ledger.
 - [reads-of-a-millisecond-blame-the-contract](reads-of-a-millisecond-blame-the-contract.md): Reads of a millisecond were blamed on the Query handler.
+- [rebuilt-node-cannot-return-to-its-bucket](rebuilt-node-cannot-return-to-its-bucket.md): A node from its kit never signed once off-site blocks were back.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals do not cover whoever has a member's record key.
@@ -724,6 +726,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
+- [store-was-probed-only-once](store-was-probed-only-once.md): A store that stopped heeding conditions was never probed again.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
