@@ -150,7 +150,7 @@ func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
 	for _, node := range portNodes {
 		w.Revive(node)
 	}
-	w.Succeeds("admin upgrade port", "rules 7")
+	w.Succeeds("admin upgrade port", "rules 8")
 	w.Eventually("call port/echo bank/echo --key upgraded", "executed")
 	w.Stop("bank.node0")
 	w.cutPower()
