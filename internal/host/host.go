@@ -91,6 +91,10 @@ type Config struct {
 	Current func(context.Context) error
 	// FenceObstacle, if set, says why the node could not sign under rules that fence its ledger, or is "".
 	FenceObstacle func() string
+	// LacksBucket says that the engine has validators, and no bucket through which it could fence them.
+	LacksBucket bool
+	// Placement is nil unless the admins can move the archive.
+	Placement Placement
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Retire, if set, deletes those that have lost their seats.
@@ -155,6 +159,7 @@ type Host struct {
 	recalled   *recall.Calls
 	sightings  *sighting.Book
 	callers    callers
+	moves      moveRequests
 	renewals   *renewals.Log
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}

@@ -338,6 +338,7 @@ func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) 
 		}
 		response := &ledgerv1.RegistryResponse{
 			Height: r.height, Registry: current.Encode(), Build: s.build(current).Encode(),
+			LacksBucket: s.config.LacksBucket,
 		}
 		if s.config.FenceObstacle != nil {
 			response.FenceObstacle = s.config.FenceObstacle()

@@ -102,7 +102,7 @@ func (u *unattested) leave() {
 // nothing while the node has a gate to close. An outside key's signature comes later, and is then sent.
 func (n *node) sign(block *unattested) {
 	key, position := block.seat(n.keys)
-	if key == nil || n.offSite.leaving != nil && !block.succeeded {
+	if key == nil || n.offSite.leaving != nil && !block.succeeded || n.unguarded() != "" {
 		return
 	}
 	var ctx context.Context

@@ -107,6 +107,10 @@ type Config struct {
 	Keyring   keyring.Config
 	History   history.Config
 	Sightings sighting.Config
+	// Placement, if set, is told once the ledger is bound to its bucket.
+	Placement host.Placement
+	// OffLoopback, if set, says whether any node has another address than loopback.
+	OffLoopback *live.Value[bool]
 	// Sources are asked for later blocks at the start.
 	Sources hindsight.Sources
 	// IsAbsent, if set, says whether the operator has named a node that block 1 is not to wait for.

@@ -141,7 +141,7 @@ func (n *node) facts() decide.Facts {
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
 		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(), Mute: n.isMute(),
 	}
-	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped)
+	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped, n.unguarded())
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested, facts.Disputed = n.chain.unattested[0].since, n.dispute()
 		facts.Uncopied = n.offSite.holdsUp(n.chain.unattested[0])
@@ -177,7 +177,7 @@ func (n *node) open() error {
 		return err
 	}
 	n.followFence()
-	return nil
+	return n.bind()
 }
 
 // resume goes on from whatever the store holds: at the start, and after copying from peers.

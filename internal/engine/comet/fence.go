@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/offsite"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Fence says how the ledger's blocks under some rules are fenced.
@@ -15,6 +16,27 @@ func (c *Config) Fence(rules uint32) offsite.Grade {
 
 func (c *chain) noteFence(rules uint32) { c.fence = c.cfg.Fence(rules) }
 
+const needsBucket = "its ledger is off loopback, so it needs off-site blocks in a bucket: run `ferry admin archive " +
+	"LEDGER BUCKET`, or before block 1 set `archive` and `off_site = true` in the network file"
+
+// unguarded says why the node may take no part in the next block, or is "".
+func (n *node) unguarded() string {
+	if n.chain.rules < registry.GuardedRules || n.chain.fence == offsite.Bound || n.cfg.OffLoopback == nil ||
+		!n.cfg.OffLoopback.Get() {
+		return ""
+	}
+	return needsBucket
+}
+
+// bind comes once a block is attested. Until then the network file may have a mistake that only an edit can mend.
+func (n *node) bind() error {
+	if n.offSite.bound || n.chain.fence != offsite.Bound || n.chain.attested() == 0 || n.cfg.Placement == nil {
+		return nil
+	}
+	n.offSite.bound = true
+	return n.cfg.Placement.Bind()
+}
+
 // depart notes the gates that the node has left. If it has off-site blocks, its keeper closes them.
 func (n *node) depart() (*offsite.Departure, error) {
 	cfg := n.cfg
@@ -22,8 +44,11 @@ func (n *node) depart() (*offsite.Departure, error) {
 	if cfg.History.Archive != nil {
 		site = cfg.Site()
 	}
-	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite,
-		&offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()})
+	openings := &offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()}
+	if cfg.Placement != nil {
+		openings.Edition = cfg.Placement.Archive().GetEdition()
+	}
+	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite, openings)
 	if !cfg.History.OffSite && departure.IsDue() {
 		n.offSite.leaving = departure
 	}

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -215,6 +216,8 @@ func (n *node) openHost() (err error) {
 		Current:       n.checkCurrent,
 		Decided:       n.decidedState,
 		FenceObstacle: n.fenceObstacle,
+		LacksBucket:   cfg.Fence(registry.GuardedRules) < offsite.Bound,
+		Placement:     cfg.Placement,
 	})
 	if err != nil {
 		return err

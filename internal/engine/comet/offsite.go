@@ -37,6 +37,8 @@ type offSite struct {
 	leaving *offsite.Departure
 	// alone says that the ledger is fenced through a bucket.
 	alone atomic.Bool
+	// bound says that the node's Placement has been told so.
+	bound bool
 }
 
 // holdsUp says why a block has waited long for its copy, or "".

@@ -102,7 +102,7 @@ func (d *Departure) close(ctx context.Context, o opening) error {
 				if g.Stop != nil {
 					return g.Stop
 				}
-				g.Location, g.MovedTo = cmp.Or(g.Location, o.Location), d.to
+				g.Location, g.MovedTo, g.Edition = cmp.Or(g.Location, o.Location), d.to, d.openings.Edition
 				return nil
 			})
 		}

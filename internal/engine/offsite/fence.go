@@ -242,9 +242,11 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 	})
 }
 
-// mayReturnTo reports whether a node that has no note of leaving may open a gate that was closed. A validator that
-// went on with no gate has only its start to tell it from an old copy, wherever its machine has come from.
-func (k *Keeper) mayReturnTo(g *gate) bool { return g.MovedTo == nowhere && k.hasStarted() }
+// mayReturnTo reports whether a node that has no note of leaving may open a gate that was closed. Either the admins
+// have since moved the ledger back, or the validator went on with no gate, and only its start tells it from an old copy.
+func (k *Keeper) mayReturnTo(g *gate) bool {
+	return k.config.Departure.openings.Edition > g.Edition || g.MovedTo == nowhere && k.hasStarted()
+}
 
 // markStarted lets a validator's later starts go by this archive alone.
 func (k *Keeper) markStarted(ctx context.Context, key crypto.Signer) error {

@@ -21,6 +21,8 @@ type gate struct {
 	Stop  *Stop  `json:"stop,omitempty"`
 	// MovedTo says where the validator signs now, if it has left.
 	MovedTo string `json:"moved_to,omitempty"`
+	// Edition is that of the archive for which it has left.
+	Edition uint64 `json:"edition,omitempty"`
 	// Whole is only in a generation's announcement, and is as DeclareWhole says.
 	Whole bool `json:"whole,omitempty"`
 }

@@ -21,7 +21,9 @@ const OpeningsFile = "gates.json"
 type Openings struct {
 	Disk vfs.FS
 	Dir  string
-	mu   sync.Mutex
+	// Edition is that of the ledger's present archive. It rises with each move that the admins approve.
+	Edition uint64
+	mu      sync.Mutex
 }
 
 // An opening is a gate that the node has opened, and has not closed.

@@ -25,6 +25,12 @@ func (l *Ledger) ArchiveURL() (*url.URL, error) {
 	return parseBucket(l.Archive)
 }
 
+// HasBucket reports whether the archive is named, and is one bucket or several.
+func (l *Ledger) HasBucket() bool {
+	bucket, _ := l.ArchiveURL()
+	return bucket != nil && l.Archive != WithheldArchive
+}
+
 // A Store is the bucket to which one node writes.
 type Store struct {
 	Node   string

@@ -28,6 +28,8 @@ type Report struct {
 	Build *registry.Build `json:"build,omitempty"`
 	// FenceObstacle says why the node could not sign under rules that fence the ledger.
 	FenceObstacle string `json:"fence_obstacle,omitempty"`
+	// LacksBucket says that it has no off-site blocks in a bucket.
+	LacksBucket bool `json:"lacks_bucket,omitempty"`
 }
 
 // Reports asks each of the ledger's nodes.
@@ -54,7 +56,7 @@ func (a *Admin) reportOf(ctx context.Context, node ledger.Node) Report {
 	if err != nil || json.Unmarshal(response.GetBuild(), &report.Build) != nil {
 		return Report{Node: node.Name}
 	}
-	report.FenceObstacle = response.GetFenceObstacle()
+	report.FenceObstacle, report.LacksBucket = response.GetFenceObstacle(), response.GetLacksBucket()
 	return report
 }
 
@@ -97,6 +99,9 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		maps.DeleteFunc(plan.Contracts, func(name string, _ uint32) bool { return inForce.Contracts[name] == 0 })
 	}
 	if err := checkReports(reports, plan.Versions); err != nil {
+		return plan, 0, err
+	}
+	if err := checkBucket(a.Ledger, plan.Rules, reports); err != nil {
 		return plan, 0, err
 	}
 	wanted := inForce.With(plan.Versions).String()

@@ -63,6 +63,7 @@ func (a *app) adminCommand() *cobra.Command {
 		group("node", "Change a ledger's nodes", a.nodeAddCommand(), a.nodeMoveCommand(), a.nodeRemoveCommand()),
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
+		a.archiveCommand(),
 		a.upgradeCommand(),
 		a.adminContractCommand(),
 		a.paceCommand(),

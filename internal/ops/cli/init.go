@@ -55,7 +55,7 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 			"or NODE=BUCKET,... for a store for each node")
 	flags.BoolVar(&f.ledger.OffSite, "off-site", false,
 		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies "+
-			"comet (default true for comet with --archive; decline with --off-site=false)")
+			"comet (default true for comet with --archive; only on loopback may it be false)")
 	flags.StringArrayVar(&f.services, "service", nil,
 		"add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
 }
@@ -81,6 +81,9 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 		ledger.BlockMS = cmp.Or(ledger.BlockMS, netfile.NewBlockMS(ledger.Engine))
 		if !f.given("off-site") {
 			ledger.OffSite = ledger.Archive != "" && ledger.Engine == netfile.Comet
+		}
+		if err := f.checkBucket(&ledger.Ledger); err != nil {
+			return plan, usageError{err}
 		}
 		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
@@ -144,7 +147,7 @@ func (a *app) initCommand() *cobra.Command {
 Whoever runs this holds every secret. Members that do not trust each other use "ferry member init".`,
 		Example: `  ferry init
   ferry init --ledgers port,customs --service customs/clearance=worker
-  ferry init --ledgers port:20,bank:14 --relays 100 --hosts host1,host2,host3`,
+  ferry init --ledgers port:20,bank:14 --relays 100 --hosts host1,host2,host3 --archive https://s3.example.com/ferry`,
 		GroupID: GroupRun,
 		Args:    Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

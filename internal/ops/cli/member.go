@@ -84,11 +84,6 @@ func (a *app) initMember(flags *memberFlags, name string, ledgers []string) erro
 	if err != nil {
 		return err
 	}
-	for i := range plan.Ledgers {
-		if err := flags.checkBucket(&plan.Ledgers[i].Ledger); err != nil {
-			return usageError{err}
-		}
-	}
 	plan.Member, plan.RelayPrefix = name, name+".relay"
 	layout := a.layout()
 	layout.File = a.memberFile(name)

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,15 +12,12 @@ import (
 )
 
 // memberFlags are shared by `member init` and `member join`.
-type memberFlags struct {
-	planFlags
-	noBucket bool
-}
+type memberFlags struct{ planFlags }
 
 func (f *memberFlags) register(cmd *cobra.Command) {
 	f.planFlags.register(cmd, 2)
-	cmd.Flags().BoolVar(&f.noBucket, "no-bucket", false,
-		"make a CometBFT ledger on --hosts with no bucket for its --archive, though a lost site then loses saved calls")
+	cmd.Flags().Bool("no-bucket", false, "has no effect, so that checkBucket can say what is needed instead")
+	cmd.Flags().Lookup("no-bucket").Hidden = true
 	cmd.Flags().StringSliceVar(&f.ledger.Outer, "outer", nil,
 		"the `HOST:PORT,...` at which other members reach each node, if not on --hosts")
 	cmd.Flags().BoolVar(&f.ledger.Fronted, "front", false,
@@ -41,17 +40,20 @@ func (f *memberFlags) checkOuter() error {
 	return nil
 }
 
-// checkBucket has a replicated ledger on real hosts name a bucket, or decline one. On loopback it is only a trial.
-func (f *memberFlags) checkBucket(ledger *netfile.Ledger) error {
-	bucket, err := ledger.ArchiveURL()
-	switch {
-	case err != nil:
+// checkBucket refuses a replicated ledger off loopback that would not be fenced through a bucket.
+func (f *planFlags) checkBucket(ledger *netfile.Ledger) error {
+	if _, err := ledger.ArchiveURL(); err != nil {
 		return err
-	case bucket != nil && f.noBucket:
-		return errors.New("--archive names a bucket, and --no-bucket declines one")
-	case bucket == nil && !f.noBucket && ledger.Engine == netfile.Comet && len(f.plan.Hosts) > 0:
-		return errors.New("a member needs a bucket, so that its saved calls outlive its machines: give " +
-			"--archive https://HOST/BUCKET/PREFIX, or decline with --no-bucket")
 	}
-	return nil
+	hosts := slices.Clone(f.plan.Hosts)
+	for _, address := range f.ledger.Outer {
+		host, _, _ := net.SplitHostPort(address) // checkOuter has read it.
+		hosts = append(hosts, host)
+	}
+	isOnLoopback := len(slices.DeleteFunc(hosts, netfile.IsLoopback)) == 0
+	if ledger.Engine != netfile.Comet || isOnLoopback || ledger.HasBucket() && ledger.OffSite {
+		return nil
+	}
+	return errors.New("a CometBFT ledger off loopback needs off-site blocks in a bucket, so that its saved calls " +
+		"outlive its machines: give --archive https://HOST/BUCKET/PREFIX, and no --off-site=false")
 }

@@ -189,6 +189,9 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 	if err := errors.Join(next.Validate(), next.CheckPart(name)); err != nil {
 		return hint.Next(err, "nothing was published: correct the command and run it again")
 	}
+	if err := s.checkStaysFenced(ctx, next.Ledger(name)); err != nil {
+		return err
+	}
 	record := next.Part(name).Describe(name)
 	record.Standing, record.Number = next.Standing, 1
 	record.Append(next.Appendix)

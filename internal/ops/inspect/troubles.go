@@ -26,9 +26,9 @@ var remedies = map[Kind]string{
 		"grow the disk, and the node mends the rest; if the archive refuses uploads, check its policy, the node's " +
 		"credentials and FERRY_ARCHIVE_SSE",
 	UnversionedArchive: "use a bucket with versions, and let the nodes list and get those but not delete them; or " +
-		"remove `archive_versioned`",
-	SlowArchive: "see whether the store or the way to it is overloaded, or move `archive` to a bucket nearer to the " +
-		"nodes; this clears after nine quick blocks",
+		"remove `archive_versioned`, as `ferry admin archive` does without --versioned",
+	SlowArchive: "see whether the store or the way to it is overloaded, or move to a bucket nearer to the " +
+		"nodes with `ferry admin archive`; this clears after nine quick blocks",
 	SlowLinks:      "give the validators of LEDGER faster links to each other, or more CPU if they are short of it",
 	SlowDisk:       "see what else uses that disk, or move the node's data to a faster one",
 	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",

@@ -131,6 +131,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 			p.Logger.Warn("the disk answers again, so this node starts afresh")
 		case errors.Is(err, comet.ErrNewGeneration):
 			p.Logger.Warn("its ledger was recovered, so this node starts afresh in the new generation")
+		case errors.Is(err, errArchiveMoved):
+			p.Logger.Info("its ledger has another archive, so this node starts afresh")
 		case errors.As(err, &p.Repaced):
 			p.Logger.Info("starting afresh at another pace", "reason", err)
 		case errors.Is(err, gateway.ErrStranded):

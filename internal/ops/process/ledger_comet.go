@@ -3,6 +3,7 @@ package process
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -22,6 +23,12 @@ import (
 
 func runComet(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	placed, err := openPlacement(p, stop)
+	if err != nil {
+		return err
+	}
 	consensus, err := listen.All(ctx, net.ListenConfig{}, cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
 	if err != nil {
 		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
@@ -40,13 +47,19 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
 	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
 	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics
-	cfg.Answering, cfg.Waiting, cfg.Stuck = p.serving, p.Waiting, p.Stuck
+	cfg.Placement, cfg.Waiting, cfg.Stuck = placed, p.Waiting, p.Stuck
+	cfg.OffLoopback = ofNodes(p, func(place netfile.Process) bool { return !place.Ledger.IsOnLoopback() })
+	cfg.Answering = func(is bool) {
+		if p.serving(is); is {
+			wake.Raise(placed.rejoined)
+		}
+	}
 	// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 	cfg.Listening = func() { p.Ready(true); p.Ready(false) }
 	var telling sync.WaitGroup
 	defer telling.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	defer stop(nil)
+	telling.Go(func() { placed.follow(ctx) })
 	telling.Go(func() {
 		for retry := (wake.Backoff{First: time.Second, Most: longestTellGap}); ctx.Err() == nil; retry.Wait(ctx) {
 			// The engine logs a signer that fails.
@@ -57,7 +70,11 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		}
 	})
 	telling.Go(func() { p.tellUntold(ctx) })
-	return comet.Run(ctx, cfg)
+	err = comet.Run(ctx, cfg)
+	if cause := context.Cause(ctx); errors.Is(cause, errArchiveMoved) && (err == nil || errors.Is(err, ctx.Err())) {
+		return cause
+	}
+	return err
 }
 
 func cometNodes(place netfile.Process) (nodes []comet.Node) {

@@ -19,6 +19,11 @@ func historyOf(p *process) (history.Config, error) {
 	if err != nil {
 		return history.Config{}, err
 	}
+	return p.openHistory()
+}
+
+// openHistory is historyOf for a process whose ledger has the settings that are to be used.
+func (p *process) openHistory() (_ history.Config, err error) {
 	data := p.Layout.NodeData(p.Name)
 	config := history.Config{
 		IndexDir: filepath.Join(data, "index"), NotesDir: filepath.Join(data, "pins"),
@@ -65,7 +70,7 @@ func (p *process) chooseStore(place *archive.Config) error {
 	}
 	if !hasOwn {
 		return hint.Next(fmt.Errorf("the archive of ledger %s has no store for %s", p.Ledger.Name, p.Name),
-			"add %s=BUCKET to `archive` in the network file of each of its machines", p.Name)
+			"add %s=BUCKET to the list with `ferry admin archive`", p.Name)
 	}
 	return err
 }

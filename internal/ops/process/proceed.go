@@ -28,7 +28,11 @@ func archiveName(l *netfile.Ledger) string { return l.Name + ".archive" }
 
 // proceed takes an operator's list of absent witnesses, whole or not at all.
 func (p *process) proceed(without []string) error {
-	known := map[string]bool{archiveName(p.Ledger): p.Ledger.Archive != ""}
+	placed, err := p.withArchive()
+	if err != nil {
+		return err
+	}
+	known := map[string]bool{archiveName(p.Ledger): placed.Ledger.Archive != ""}
 	for _, node := range p.place().Ledger.Nodes {
 		known[node.Name] = true
 	}

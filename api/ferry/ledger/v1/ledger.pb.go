@@ -3621,6 +3621,8 @@ type RegistryResponse struct {
 	Build []byte `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// Why the answering node could not sign if an upgrade fenced its ledger now. Empty if it could.
 	FenceObstacle string `protobuf:"bytes,4,opt,name=fence_obstacle,json=fenceObstacle,proto3" json:"fence_obstacle,omitempty"`
+	// The answering node has no off-site blocks in a bucket, which from rules 8 on it needs off loopback.
+	LacksBucket   bool `protobuf:"varint,5,opt,name=lacks_bucket,json=lacksBucket,proto3" json:"lacks_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3681,6 +3683,13 @@ func (x *RegistryResponse) GetFenceObstacle() string {
 		return x.FenceObstacle
 	}
 	return ""
+}
+
+func (x *RegistryResponse) GetLacksBucket() bool {
+	if x != nil {
+		return x.LacksBucket
+	}
+	return false
 }
 
 type QueryRequest struct {
@@ -4631,12 +4640,13 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\x12.\n" +
 	"\areceipt\x18\x03 \x01(\v2\x14.ferry.v1.CallStatusR\areceipt\",\n" +
 	"\x0fRegistryRequest\x12\x19\n" +
-	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\x83\x01\n" +
+	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\xa6\x01\n" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\fR\x05build\x12%\n" +
-	"\x0efence_obstacle\x18\x04 \x01(\tR\rfenceObstacle\"_\n" +
+	"\x0efence_obstacle\x18\x04 \x01(\tR\rfenceObstacle\x12!\n" +
+	"\flacks_bucket\x18\x05 \x01(\bR\vlacksBucket\"_\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\fR\x06inputs\x12\x1d\n" +

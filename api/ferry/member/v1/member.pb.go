@@ -406,10 +406,16 @@ func (x *FormerRoot) GetRoot() []byte {
 
 // Archive has a ledger's `archive` and `archive_versioned`, as a network file does.
 type Archive struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Place         string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
-	Versioned     bool                   `protobuf:"varint,2,opt,name=versioned,proto3" json:"versioned,omitempty"`
-	OffSite       bool                   `protobuf:"varint,3,opt,name=off_site,json=offSite,proto3" json:"off_site,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Place     string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Versioned bool                   `protobuf:"varint,2,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	OffSite   bool                   `protobuf:"varint,3,opt,name=off_site,json=offSite,proto3" json:"off_site,omitempty"`
+	// No network file moves it, or ends its off-site blocks.
+	Bound bool `protobuf:"varint,4,opt,name=bound,proto3" json:"bound,omitempty"`
+	// Rises with each move by the admins or a recovery.
+	Edition uint64 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The places before those moves.
+	Left          []string `protobuf:"bytes,6,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +471,160 @@ func (x *Archive) GetOffSite() bool {
 	return false
 }
 
+func (x *Archive) GetBound() bool {
+	if x != nil {
+		return x.Bound
+	}
+	return false
+}
+
+func (x *Archive) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Archive) GetLeft() []string {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+type MoveArchiveRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Place     string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Versioned bool                   `protobuf:"varint,2,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	// With zero, the node only notes the admin's wish and probes the bucket.
+	Edition       uint64 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveArchiveRequest) Reset() {
+	*x = MoveArchiveRequest{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveArchiveRequest) ProtoMessage() {}
+
+func (x *MoveArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveArchiveRequest.ProtoReflect.Descriptor instead.
+func (*MoveArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MoveArchiveRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *MoveArchiveRequest) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
+}
+
+func (x *MoveArchiveRequest) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+type MoveArchiveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the archive which the node had.
+	Edition uint64 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The node is bound to that bucket.
+	Moved bool `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	// It runs with that bucket, and answers.
+	Running bool `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
+	// How many more admins must ask.
+	LackingAdmins uint32 `protobuf:"varint,4,opt,name=lacking_admins,json=lackingAdmins,proto3" json:"lacking_admins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveArchiveResponse) Reset() {
+	*x = MoveArchiveResponse{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveArchiveResponse) ProtoMessage() {}
+
+func (x *MoveArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveArchiveResponse.ProtoReflect.Descriptor instead.
+func (*MoveArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MoveArchiveResponse) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *MoveArchiveResponse) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *MoveArchiveResponse) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *MoveArchiveResponse) GetLackingAdmins() uint32 {
+	if x != nil {
+		return x.LackingAdmins
+	}
+	return 0
+}
+
 type OpenPairsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -476,7 +636,7 @@ type OpenPairsRequest struct {
 
 func (x *OpenPairsRequest) Reset() {
 	*x = OpenPairsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +648,7 @@ func (x *OpenPairsRequest) String() string {
 func (*OpenPairsRequest) ProtoMessage() {}
 
 func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +661,7 @@ func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsRequest.ProtoReflect.Descriptor instead.
 func (*OpenPairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenPairsRequest) GetPeer() string {
@@ -529,7 +689,7 @@ type OpenPairsResponse struct {
 
 func (x *OpenPairsResponse) Reset() {
 	*x = OpenPairsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +701,7 @@ func (x *OpenPairsResponse) String() string {
 func (*OpenPairsResponse) ProtoMessage() {}
 
 func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +714,7 @@ func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsResponse.ProtoReflect.Descriptor instead.
 func (*OpenPairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenPairsResponse) GetPairs() []*v1.PairStatus {
@@ -581,7 +741,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +753,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +766,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SkipRequest) GetOrder() []byte {
@@ -626,7 +786,7 @@ type SkipResponse struct {
 
 func (x *SkipResponse) Reset() {
 	*x = SkipResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +798,7 @@ func (x *SkipResponse) String() string {
 func (*SkipResponse) ProtoMessage() {}
 
 func (x *SkipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +811,7 @@ func (x *SkipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipResponse.ProtoReflect.Descriptor instead.
 func (*SkipResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SkipResponse) GetReleased() bool {
@@ -669,7 +829,7 @@ type ValidatorsRequest struct {
 
 func (x *ValidatorsRequest) Reset() {
 	*x = ValidatorsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +841,7 @@ func (x *ValidatorsRequest) String() string {
 func (*ValidatorsRequest) ProtoMessage() {}
 
 func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +854,7 @@ func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{8}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{10}
 }
 
 type ValidatorsResponse struct {
@@ -710,7 +870,7 @@ type ValidatorsResponse struct {
 
 func (x *ValidatorsResponse) Reset() {
 	*x = ValidatorsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +882,7 @@ func (x *ValidatorsResponse) String() string {
 func (*ValidatorsResponse) ProtoMessage() {}
 
 func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +895,7 @@ func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*ValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{9}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ValidatorsResponse) GetKeys() [][]byte {
@@ -800,11 +960,23 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
 	"FormerRoot\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"X\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x9c\x01\n" +
 	"\aArchive\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x1c\n" +
 	"\tversioned\x18\x02 \x01(\bR\tversioned\x12\x19\n" +
-	"\boff_site\x18\x03 \x01(\bR\aoffSite\"<\n" +
+	"\boff_site\x18\x03 \x01(\bR\aoffSite\x12\x14\n" +
+	"\x05bound\x18\x04 \x01(\bR\x05bound\x12\x18\n" +
+	"\aedition\x18\x05 \x01(\x04R\aedition\x12\x12\n" +
+	"\x04left\x18\x06 \x03(\tR\x04left\"b\n" +
+	"\x12MoveArchiveRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12\x1c\n" +
+	"\tversioned\x18\x02 \x01(\bR\tversioned\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\x04R\aedition\"\x86\x01\n" +
+	"\x13MoveArchiveResponse\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x14\n" +
+	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
+	"\arunning\x18\x03 \x01(\bR\arunning\x12%\n" +
+	"\x0elacking_admins\x18\x04 \x01(\rR\rlackingAdmins\"<\n" +
 	"\x10OpenPairsRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"S\n" +
@@ -824,13 +996,14 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x11BLOCK_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tBLOCK_OWN\x10\x01\x12\x12\n" +
 	"\x0eBLOCK_DISOWNED\x10\x02\x12\x11\n" +
-	"\rBLOCK_UNKNOWN\x10\x032\xd0\x02\n" +
+	"\rBLOCK_UNKNOWN\x10\x032\xaa\x03\n" +
 	"\rMemberService\x12O\n" +
 	"\bExchange\x12 .ferry.member.v1.ExchangeRequest\x1a!.ferry.member.v1.ExchangeResponse\x12R\n" +
 	"\tOpenPairs\x12!.ferry.member.v1.OpenPairsRequest\x1a\".ferry.member.v1.OpenPairsResponse\x12U\n" +
 	"\n" +
 	"Validators\x12\".ferry.member.v1.ValidatorsRequest\x1a#.ferry.member.v1.ValidatorsResponse\x12C\n" +
-	"\x04Skip\x12\x1c.ferry.member.v1.SkipRequest\x1a\x1d.ferry.member.v1.SkipResponseB6Z4tidewater.example/ferry/api/ferry/member/v1;memberv1b\x06proto3"
+	"\x04Skip\x12\x1c.ferry.member.v1.SkipRequest\x1a\x1d.ferry.member.v1.SkipResponse\x12X\n" +
+	"\vMoveArchive\x12#.ferry.member.v1.MoveArchiveRequest\x1a$.ferry.member.v1.MoveArchiveResponseB6Z4tidewater.example/ferry/api/ferry/member/v1;memberv1b\x06proto3"
 
 var (
 	file_ferry_member_v1_member_proto_rawDescOnce sync.Once
@@ -845,40 +1018,44 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_member_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ferry_member_v1_member_proto_goTypes = []any{
-	(Block)(0),                 // 0: ferry.member.v1.Block
-	(*ExchangeRequest)(nil),    // 1: ferry.member.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),   // 2: ferry.member.v1.ExchangeResponse
-	(*FormerRoot)(nil),         // 3: ferry.member.v1.FormerRoot
-	(*Archive)(nil),            // 4: ferry.member.v1.Archive
-	(*OpenPairsRequest)(nil),   // 5: ferry.member.v1.OpenPairsRequest
-	(*OpenPairsResponse)(nil),  // 6: ferry.member.v1.OpenPairsResponse
-	(*SkipRequest)(nil),        // 7: ferry.member.v1.SkipRequest
-	(*SkipResponse)(nil),       // 8: ferry.member.v1.SkipResponse
-	(*ValidatorsRequest)(nil),  // 9: ferry.member.v1.ValidatorsRequest
-	(*ValidatorsResponse)(nil), // 10: ferry.member.v1.ValidatorsResponse
-	nil,                        // 11: ferry.member.v1.ExchangeResponse.RootsEntry
-	nil,                        // 12: ferry.member.v1.ExchangeResponse.AcceptsEntry
-	(*v1.PairStatus)(nil),      // 13: ferry.v1.PairStatus
+	(Block)(0),                  // 0: ferry.member.v1.Block
+	(*ExchangeRequest)(nil),     // 1: ferry.member.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),    // 2: ferry.member.v1.ExchangeResponse
+	(*FormerRoot)(nil),          // 3: ferry.member.v1.FormerRoot
+	(*Archive)(nil),             // 4: ferry.member.v1.Archive
+	(*MoveArchiveRequest)(nil),  // 5: ferry.member.v1.MoveArchiveRequest
+	(*MoveArchiveResponse)(nil), // 6: ferry.member.v1.MoveArchiveResponse
+	(*OpenPairsRequest)(nil),    // 7: ferry.member.v1.OpenPairsRequest
+	(*OpenPairsResponse)(nil),   // 8: ferry.member.v1.OpenPairsResponse
+	(*SkipRequest)(nil),         // 9: ferry.member.v1.SkipRequest
+	(*SkipResponse)(nil),        // 10: ferry.member.v1.SkipResponse
+	(*ValidatorsRequest)(nil),   // 11: ferry.member.v1.ValidatorsRequest
+	(*ValidatorsResponse)(nil),  // 12: ferry.member.v1.ValidatorsResponse
+	nil,                         // 13: ferry.member.v1.ExchangeResponse.RootsEntry
+	nil,                         // 14: ferry.member.v1.ExchangeResponse.AcceptsEntry
+	(*v1.PairStatus)(nil),       // 15: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	11, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	12, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
+	13, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	14, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
 	4,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
 	0,  // 3: ferry.member.v1.ExchangeResponse.block:type_name -> ferry.member.v1.Block
 	3,  // 4: ferry.member.v1.ExchangeResponse.former_roots:type_name -> ferry.member.v1.FormerRoot
-	13, // 5: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	15, // 5: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	1,  // 6: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
-	5,  // 7: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	9,  // 8: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	7,  // 9: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
-	2,  // 10: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	6,  // 11: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	10, // 12: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	8,  // 13: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	7,  // 7: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
+	11, // 8: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	9,  // 9: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	5,  // 10: ferry.member.v1.MemberService.MoveArchive:input_type -> ferry.member.v1.MoveArchiveRequest
+	2,  // 11: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	8,  // 12: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	12, // 13: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	10, // 14: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	6,  // 15: ferry.member.v1.MemberService.MoveArchive:output_type -> ferry.member.v1.MoveArchiveResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -895,7 +1072,7 @@ func file_ferry_member_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,8 @@ const (
 	MemberServiceValidatorsProcedure = "/ferry.member.v1.MemberService/Validators"
 	// MemberServiceSkipProcedure is the procedure name of the MemberService's Skip RPC.
 	MemberServiceSkipProcedure = "/ferry.member.v1.MemberService/Skip"
+	// MemberServiceMoveArchiveProcedure is the procedure name of the MemberService's MoveArchive RPC.
+	MemberServiceMoveArchiveProcedure = "/ferry.member.v1.MemberService/MoveArchive"
 )
 
 var (
@@ -64,6 +66,13 @@ var (
 			Procedure:  MemberServiceSkipProcedure,
 		}
 	})
+	memberServiceMoveArchiveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_member_v1_member_proto.Services().ByName("MemberService").Methods().ByName("MoveArchive"),
+			Procedure:  MemberServiceMoveArchiveProcedure,
+		}
+	})
 )
 
 // MemberServiceClient is a client for the ferry.member.v1.MemberService service.
@@ -76,6 +85,8 @@ type MemberServiceClient interface {
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
 	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
 	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
+	// MoveArchive binds this node to a bucket, once enough admins have asked for the same. For an admin.
+	MoveArchive(context.Context, *v1.MoveArchiveRequest) (*v1.MoveArchiveResponse, error)
 }
 
 // NewMemberServiceClient constructs a client for the ferry.member.v1.MemberService service.
@@ -94,6 +105,8 @@ type MemberServiceHandler interface {
 	Validators(context.Context, *v1.ValidatorsRequest) (*v1.ValidatorsResponse, error)
 	// Skip gives this node an order to skip a call, and answers once that is on its disk. For the admin.
 	Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error)
+	// MoveArchive binds this node to a bucket, once enough admins have asked for the same. For an admin.
+	MoveArchive(context.Context, *v1.MoveArchiveRequest) (*v1.MoveArchiveResponse, error)
 }
 
 // RegisterMemberServiceHandler registers svc as the ferry.member.v1.MemberService implementation on
@@ -105,6 +118,7 @@ func RegisterMemberServiceHandler(server *connect.Server, svc MemberServiceHandl
 		connect.Method{Spec: memberServiceOpenPairsSpec(), Handler: adapter.openPairs},
 		connect.Method{Spec: memberServiceValidatorsSpec(), Handler: adapter.validators},
 		connect.Method{Spec: memberServiceSkipSpec(), Handler: adapter.skip},
+		connect.Method{Spec: memberServiceMoveArchiveSpec(), Handler: adapter.moveArchive},
 	)
 }
 
@@ -125,6 +139,10 @@ func (UnimplementedMemberServiceHandler) Validators(context.Context, *v1.Validat
 
 func (UnimplementedMemberServiceHandler) Skip(context.Context, *v1.SkipRequest) (*v1.SkipResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.member.v1.MemberService.Skip is not implemented")
+}
+
+func (UnimplementedMemberServiceHandler) MoveArchive(context.Context, *v1.MoveArchiveRequest) (*v1.MoveArchiveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.member.v1.MemberService.MoveArchive is not implemented")
 }
 
 type memberServiceClient struct {
@@ -158,6 +176,14 @@ func (c *memberServiceClient) Validators(ctx context.Context, req *v1.Validators
 func (c *memberServiceClient) Skip(ctx context.Context, req *v1.SkipRequest) (*v1.SkipResponse, error) {
 	var res v1.SkipResponse
 	if err := c.client.CallUnary(ctx, memberServiceSkipSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *memberServiceClient) MoveArchive(ctx context.Context, req *v1.MoveArchiveRequest) (*v1.MoveArchiveResponse, error) {
+	var res v1.MoveArchiveResponse
+	if err := c.client.CallUnary(ctx, memberServiceMoveArchiveSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -207,6 +233,18 @@ func (h memberServiceHandler) skip(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.Skip(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h memberServiceHandler) moveArchive(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.MoveArchiveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.MoveArchive(ctx, &req)
 	if err != nil {
 		return err
 	}
