@@ -71,8 +71,8 @@ func (l *load) check() {
 
 func TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront(t *testing.T) {
 	w := newWorld(t)
-	w.OK("member", "init", "sponsor", "--validators", "1", "--relays", "1", "--no-bucket", "--hosts", w.host,
-		"--base-port", "6000")
+	w.OK("member", "init", "sponsor", "--validators", "1", "--relays", "1", "--hosts", w.host,
+		"--base-port", "6000", "--archive", w.store+"/ferry/sponsor")
 	found(w.Operator)
 	w.Start()
 
@@ -206,8 +206,8 @@ func TestAWrongSettingOfAFrontIsNamed(t *testing.T) {
 	w.Expect("member init port --front --outer a:1", 2, "--outer needs --hosts")
 
 	s := w.newSite("port")
-	s.OK("member", "init", "port", "--validators", "1", "--relays", "0", "--no-bucket", "--hosts", s.inner,
-		"--front", "--outer", w.host+":7000")
+	s.OK("member", "init", "port", "--validators", "1", "--relays", "0", "--hosts", s.inner,
+		"--front", "--outer", w.host+":7000", "--archive", w.store+"/ferry/port")
 	found(s.Operator)
 	run(w.Operator, "front", "front", place+key)
 	s.start()

@@ -12,14 +12,15 @@ import (
 func TestAMembersOwnProcessesUseItsInnerAddressesAndOthersItsOuter(t *testing.T) {
 	w := newWorld(t)
 	port, bank := w.newSite("port", 443, 444), w.newSite("bank", 443)
-	initPort := fmt.Sprintf("member init port --validators 2 --relays 1 --no-bucket --hosts %s --outer ", port.inner)
+	initPort := fmt.Sprintf("member init port --validators 2 --relays 1 --archive %s/ferry/port --hosts %s --outer ",
+		w.store, port.inner)
 	port.Expect(initPort+port.outer, 2, "--outer", "host:port")
 	port.Expect(initPort+port.outer+":443", 1, "2 nodes and 1 outer")
 	port.Expect(initPort+port.outer+":443,"+port.outer+":444", 0)
 	// The bank's outer address is on another machine, which passes it on.
 	passedOn := w.publish("tcp", bank.outer+":443")
-	bank.OK("member", "init", "bank", "--validators", "1", "--relays", "0", "--no-bucket", "--hosts", bank.outer,
-		"--base-port", "443", "--outer", passedOn)
+	bank.OK("member", "init", "bank", "--validators", "1", "--relays", "0", "--hosts", bank.outer,
+		"--base-port", "443", "--outer", passedOn, "--archive", w.store+"/ferry/bank")
 	found(port.Operator, bank.Operator)
 	port.start()
 	bank.start()

@@ -12,7 +12,8 @@ func TestTheChartSetsAProxyAndKeepsInnerAddressesInside(t *testing.T) {
 	c := startCluster(testnet.New(t))
 	chart, err := filepath.Abs("../../deploy/helm/ferry")
 	c.Must(err)
-	c.OK("member", "init", "port", "--validators", "2", "--relays", "1", "--no-bucket", "--base-port", "7000",
+	c.OK("member", "init", "port", "--validators", "2", "--relays", "1", "--base-port", "7000",
+		"--archive", "https://s3.example/ferry/port",
 		"--hosts", "a.port.svc,b.port.svc", "--outer", "port.example:443,port.example:444")
 	c.OK("member", "assemble", filepath.Join(c.Layout.Dir, "port.member.toml"))
 	c.write("values.json", []byte(c.OK("kubernetes", "values")))

@@ -41,11 +41,13 @@ func (e *estate) newMachine() *machine {
 }
 
 func newEstate(t *testing.T) *estate {
+	return newEstateIn(t, filepath.Join(t.TempDir(), "archive"))
+}
+
+func newEstateIn(t *testing.T, archive string) *estate {
 	t.Parallel()
-	e := &estate{archive: t.TempDir(), Operator: testnet.New(t)}
+	e := &estate{archive: archive, Operator: testnet.New(t)}
 	t.Cleanup(e.LogOnFailure)
-	e.archive = filepath.Join(e.archive, "archive")
-	e.Must(os.Mkdir(e.archive, 0o700))
 	e.OK("member", "init", "port", "--engine", "comet", "--archive", e.archive, "--block-ms", "50", "--relays", "1")
 	e.OK(append([]string{"member", "init", "bank", "--relays", "0"}, testnet.Quick...)...)
 	e.OK("member", "assemble", filepath.Join(e.Layout.Dir, "port.member.toml"),
@@ -166,6 +168,12 @@ func (e *estate) rotate() {
 
 // addNode starts one on a new machine, which has a validator's key and no seat.
 func (e *estate) addNode() *machine {
+	m := e.listNode()
+	m.Start()
+	return m
+}
+
+func (e *estate) listNode() *machine {
 	m := e.newMachine()
 	fetch := func() {
 		var roll struct{ Address, Fingerprint string }
@@ -177,7 +185,6 @@ func (e *estate) addNode() *machine {
 	e.OK("admin", "node", "add", "port", m.node, ports.Reserve(e), "--consensus", ports.Reserve(e), "--key", key)
 	fetch()
 	m.newKey()
-	m.Start()
 	return m
 }
 
@@ -253,11 +260,7 @@ func (e *estate) reconnect() {
 var archiveSettings = regexp.MustCompile(`(?m)^(archive|off_site) = .*\n`)
 
 func (e *estate) setArchive(layout netfile.Layout) {
-	const head = "[[ledgers]]\nname = 'port'\n"
-	text, err := os.ReadFile(layout.File)
-	edited := strings.Replace(archiveSettings.ReplaceAllString(string(text), ""), head,
-		fmt.Sprintf("%sarchive = '%s'\noff_site = true\n", head, e.archive), 1)
-	e.Must(errors.Join(err, os.WriteFile(layout.File, []byte(edited), 0o600)))
+	e.writeSettings(layout, fmt.Sprintf("archive = '%s'\noff_site = true\n", e.archive))
 }
 
 func (e *estate) moveArchive() {
@@ -270,7 +273,11 @@ func (e *estate) moveArchive() {
 		m.Start()
 		e.call()
 	}
-	// Validators write a checkpoint only as they make blocks.
+	e.awaitWholeArchive()
+}
+
+// awaitWholeArchive makes calls, since validators write a checkpoint only as they make blocks.
+func (e *estate) awaitWholeArchive() {
 	for tries := 0; ; tries++ {
 		e.call()
 		if _, said, code := e.machines[0].Try("calls", "port/echo", "--from", "archive"); code == 0 {

@@ -32,7 +32,13 @@ func archivePath(layout netfile.Layout) string {
 // hasBucket reports whether the testbed serves a ledger's archive as a bucket with versions, so that it lets go of
 // blocks.
 func hasBucket(l scenario.Ledger, hosts Hosts) bool {
-	return l.ArchiveMS != nil || l.Archive && l.Engine == netfile.Comet && len(hosts.Names) == 0
+	return isFenced(l, hosts) || l.Archive && l.Engine == netfile.Comet && len(hosts.Names) == 0
+}
+
+// isFenced reports whether a ledger has off-site blocks. Off loopback, no CometBFT ledger runs without them.
+func isFenced(l scenario.Ledger, hosts Hosts) bool {
+	offLoopback := slices.ContainsFunc(hosts.Names, func(host string) bool { return !netfile.IsLoopback(host) })
+	return l.ArchiveMS != nil || l.Engine == netfile.Comet && offLoopback
 }
 
 // planBuckets keeps a port free on each host, and returns what gives the ledgers their buckets.
@@ -55,8 +61,8 @@ func planBuckets(plan *scenario.Plan, hosts Hosts, placed placement, wanted *net
 			if l := &network.Ledgers[number]; hasBucket(planned, hosts) {
 				host, _, _ := net.SplitHostPort(l.Nodes[0].Address)
 				host = cmp.Or(placed.buckets[number], host)
-				l.Archive, l.ArchiveVersioned = buckettest.URLAt(net.JoinHostPort(host, port)), true
-				if l.OffSite = planned.ArchiveMS != nil; l.OffSite {
+				l.Archive, l.ArchiveVersioned = buckettest.URLAt(net.JoinHostPort(host, port)), planned.Archive
+				if l.OffSite = isFenced(planned, hosts); l.OffSite {
 					l.Archive += "/" + planned.Group.Name
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,6 +42,12 @@ func Create(ctx context.Context, dir string, plan Plan) (*Network, error) {
 	if plan.Sims < 2 || plan.Comets < 1 || plan.Relays < 1 {
 		return nil, errors.New("an audit takes at least two simulated ledgers, one CometBFT ledger and one relay")
 	}
+	fenced := slices.ContainsFunc(plan.NodeHosts, func(host string) bool {
+		return host != "localhost" && !net.ParseIP(host).IsLoopback()
+	})
+	if fenced && !strings.Contains(plan.Archive, "://") {
+		return nil, errors.New("off loopback, the CometBFT ledgers need a bucket as their archive")
+	}
 	// `ferry init` makes ledgers of one engine, so three networks are made and joined.
 	n := &Network{Dir: dir}
 	file, err := n.initialise(ctx, "sim", fmt.Sprint("sim:", plan.Sims), plan.Relays)
@@ -52,7 +59,7 @@ func Create(ctx context.Context, dir string, plan Plan) (*Network, error) {
 		return nil, err
 	}
 	plan.place(file)
-	if err := n.addArchives(file, plan.Archive); err != nil {
+	if err := n.addArchives(file, plan.Archive, fenced); err != nil {
 		return nil, err
 	}
 	if err := n.addOwn(ctx, file, plan); err != nil {
@@ -87,7 +94,7 @@ func (n *Network) addComets(ctx context.Context, file table, count int) error {
 
 // addArchives gives the first simulated ledger an archive on its own disk, and each CometBFT ledger a part of the
 // shared one.
-func (n *Network) addArchives(file table, shared string) error {
+func (n *Network) addArchives(file table, shared string, fenced bool) error {
 	for i, ledger := range tables(file["ledgers"]) {
 		place := shared
 		if i == 0 {
@@ -98,6 +105,7 @@ func (n *Network) addArchives(file table, shared string) error {
 		place += "/" + ledger["name"].(string)
 		ledger["archive_versioned"] = true // so that reads must go to the archive
 		if ledger["archive"] = place; strings.Contains(place, "://") {
+			ledger["off_site"] = fenced
 			continue
 		}
 		if !filepath.IsAbs(place) {

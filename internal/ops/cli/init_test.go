@@ -16,7 +16,7 @@ func TestLedgersOnHostsAreReplicatedUnlessToldOtherwise(t *testing.T) {
 		engine string
 		nodes  int
 	}{
-		"--hosts a,b,c,d":              {netfile.Comet, 4},
+		"--hosts a,b,c,d" + aBucket:    {netfile.Comet, 4},
 		"--hosts a,b,c,d --engine sim": {netfile.Sim, 1},
 		"":                             {netfile.Sim, 1},
 	} {
@@ -30,7 +30,7 @@ func TestLedgersOnHostsAreReplicatedUnlessToldOtherwise(t *testing.T) {
 
 func TestServicesOnHostsStartClosed(t *testing.T) {
 	t.Parallel()
-	for flags, want := range map[string]string{"--hosts a,b,c,d": "[] [echo desk]", "": "[*] [*]"} {
+	for flags, want := range map[string]string{"--hosts a,b,c,d" + aBucket: "[] [echo desk]", "": "[*] [*]"} {
 		o := testnet.New(t)
 		o.Expect("init --base-port 7000 --service desk=worker "+flags, 0)
 		if l := o.Network().Ledger("port"); fmt.Sprint(l.Services[1].Callers, l.Tokens[0].Services) != want {
@@ -42,7 +42,8 @@ func TestServicesOnHostsStartClosed(t *testing.T) {
 func TestAFieldInAnotherCaseIsUnknown(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
-	o.OK("init", "--hosts", "Quay,b", "--sites", "Quay=north", "--base-port", "7000")
+	o.OK("init", "--hosts", "Quay,b", "--sites", "Quay=north", "--base-port", "7000",
+		"--archive", "https://s3.example/b/p")
 	sound := readFile(o, o.Layout.File)
 	o.Expect("validate", 0)
 	for _, c := range [][3]string{

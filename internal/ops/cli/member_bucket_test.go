@@ -10,18 +10,26 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestANewMemberOnRealHostsNamesABucketOrDeclinesOne(t *testing.T) {
-	const command, bucket = "member init port --hosts a,b,c,d --base-port 7000", " --archive https://s3.example/b/p"
+// aBucket is named to commands that never reach it.
+const aBucket = " --archive https://s3.example/b/p"
+
+func TestNoCommandFoundsALedgerOffLoopbackWithoutABucket(t *testing.T) {
 	directory := " --archive " + t.TempDir()
-	for _, flags := range []string{"", directory, bucket + " --no-bucket"} {
-		o := testnet.New(t)
-		if o.Expect(command+flags, 2, "--archive", "--no-bucket"); netfile.Has(o.Layout.Keys) {
-			t.Errorf("with %q, the refusal left keys", flags)
+	for _, command := range []string{
+		"init --hosts a,b,c,d", "member init port --hosts 127.0.0.1,b",
+		"member init port --validators 1 --hosts 127.0.0.1 --outer port.example:443",
+	} {
+		command += " --base-port 7000"
+		for _, flags := range []string{"", directory, aBucket + " --off-site=false"} {
+			o := testnet.New(t)
+			if o.Expect(command+flags, 2, "--archive", "off loopback"); netfile.Has(o.Layout.Keys) {
+				t.Errorf("with %q, the refusal left keys", flags)
+			}
 		}
+		testnet.New(t).Expect(command+aBucket, 0, "Wrote")
 	}
-	for _, flags := range []string{bucket, " --no-bucket", directory + " --no-bucket"} {
-		testnet.New(t).Expect(command+flags, 0, "Wrote")
-	}
+	testnet.New(t).Expect("member init port --no-bucket --hosts a", 2, "off loopback")
+	testnet.New(t).Expect("init --hosts 127.0.0.2,localhost --base-port 7000", 0, "Wrote")
 }
 
 func TestANewMembersNodeFindsItsArchiveWithAnEmptyStateDirectory(t *testing.T) {

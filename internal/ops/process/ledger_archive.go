@@ -107,7 +107,7 @@ func (p *process) notedArchive() (note archiveNote, has bool, _ error) {
 	return note, true, nil
 }
 
-const copyTheNote = "copy archive.json from the kit of any of the ledger's nodes"
+const copyTheNote = "copy archive.json from the kit of any of its nodes"
 
 // settleArchive brings a starting node's note up to date with its network file.
 func (p *process) settleArchive() error {
