@@ -28,22 +28,6 @@ func (w *world) cutPower() {
 
 func (w *world) startPort() { w.Start(append([]string{"port.gateway0"}, portNodes...)...) }
 
-// B6: a member with a bucket depends on no other to start.
-func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
-	t.Parallel()
-	bucket, _ := startMinIO(t)
-	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
-	f := w.flow("port", "bank", 1)
-	f.moves(1)
-	w.Stop("bank.node0")
-	w.cutPower()
-	w.startPort()
-	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
-	w.Start()
-	f.moves(1)
-	f.check()
-}
-
 // Promise 3: the survivor alone knows that the calls which this ledger still holds were refunded.
 func TestALedgerThatIsRestoredAfterASettlementWaitsForTheSurvivor(t *testing.T) {
 	t.Parallel()
@@ -91,7 +75,11 @@ func TestAnEmptiedArchiveConfirmsNothingUntilItIsPutBack(t *testing.T) {
 
 // frontedBucket returns the URL of a bucket whose requests first pass through a function.
 func frontedBucket(t *testing.T, front func(*http.Request)) string {
-	bucket, err := buckettest.Start(t.TempDir(), "127.0.0.1:0")
+	return frontedBucketIn(t, t.TempDir(), front)
+}
+
+func frontedBucketIn(t *testing.T, dir string, front func(*http.Request)) string {
+	bucket, err := buckettest.Start(dir, "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -155,5 +143,5 @@ func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
 	w.Stop("bank.node0")
 	w.cutPower()
 	w.startPort()
-	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
+	w.Eventually("doctor", "its start is cold, so it waits for one member") // With no fence, it would wait for all.
 }

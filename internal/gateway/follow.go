@@ -69,6 +69,7 @@ func (g *gateway) start(ctx context.Context) error {
 		return err
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
+	g.submitter.SetUnheard(info.Unheard, info.KeysInDoubt)
 	g.submitter.Date(info.TimeUnixMs)
 	g.feed.Start(info, asked)
 	return g.loadRegistry(ctx, info.Height)

@@ -204,6 +204,7 @@ func Run(ctx context.Context, cfg Config) error {
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
+		group.Go(func() error { g.followUnheard(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
 		group.Go(func() error { g.documents.Run(running); return nil })
 		return g.followToEnd(running, quiet)

@@ -160,6 +160,7 @@ type Host struct {
 	sightings  *sighting.Book
 	callers    callers
 	moves      moveRequests
+	unheard    unheard
 	renewals   *renewals.Log
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}

@@ -125,6 +125,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
 			QuorumTripUs:      s.quorumTripUs.Load(),
 		}
+		response.Unheard, response.KeysInDoubt = s.unheard.in(r.View)
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()
 			response.Deliveries += count
@@ -153,6 +154,11 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 				}
 				return status, len(status.GetResult()), err
 			})
+		for i, status := range calls {
+			if err == nil && isDenial(status) && s.unheard.mayHave(r.View, request.GetCalls()[i]) {
+				err = cannotDeny(request, "a peer has not answered since its cold start")
+			}
+		}
 		if err == nil && slices.ContainsFunc(calls, isDenial) {
 			err = s.checkCurrent(ctx, request)
 		}
@@ -191,12 +197,15 @@ func (s service) checkCurrent(ctx context.Context, request *ledgerv1.LookupReque
 		}
 	case <-ctx.Done():
 	}
+	return cannotDeny(request, "its archive does not show that it is up to date")
+}
+
+func cannotDeny(request *ledgerv1.LookupRequest, since string) error {
 	code := connect.CodeUnavailable
 	if request.GetWithoutArchive() && len(request.GetCalls()) > 1 {
 		code = connect.CodeOutOfRange // The gateway then asks for each alone, so that the others get their answers.
 	}
-	return connect.Errorf(code, "this node cannot tell that the ledger lacks a call, since its archive does not show "+
-		"that it is up to date")
+	return connect.Errorf(code, "this node cannot tell that the ledger lacks a call, since %s", since)
 }
 
 func (s service) recall(

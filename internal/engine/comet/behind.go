@@ -3,6 +3,7 @@ package comet
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -18,8 +19,8 @@ func (n *node) tip() hindsight.Tip {
 	}
 }
 
-// search asks for later blocks than the present tip, in place of any earlier search. It shows the peers what it finds.
-func (n *node) search() {
+// searchTip is tip with all that a search needs.
+func (n *node) searchTip() hindsight.Tip {
 	tip := n.tip()
 	if tip.Height > 0 {
 		state := n.disk.store.Tip()
@@ -30,21 +31,36 @@ func (n *node) search() {
 	if n.standsAlone() {
 		tip.CheckFence = n.offSite.keeper.CheckStart
 	}
+	return tip
+}
+
+// search asks for later blocks than the present tip, in place of any earlier search.
+func (n *node) search() {
 	n.stopSearch()
 	ctx, cancel := context.WithCancel(n.ctx)
-	n.searchedAt, n.awaitsWitness = n.chain.height(), false
-	n.stopSearch = func() {
+	n.searchedAt = n.chain.height()
+	n.stopSearch = sync.OnceFunc(func() {
 		cancel()
-		n.awaitsWitness = false
-	}
+		n.awaitsWitness, n.doubt.watched = false, false
+	})
+	n.runSearch(ctx, n.searchTip())
+}
+
+// runSearch shows the peers what it finds.
+func (n *node) runSearch(ctx context.Context, tip hindsight.Tip) {
 	n.workers.Go(func() {
 		err := n.disk.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
 			n.post(ctx, func() error {
-				n.takeFinding(found)
+				if n.shareProof(found.Proof); !tip.Running {
+					n.takeFinding(found)
+				}
 				return nil
 			})
 			for _, proof := range found.Fresh {
 				_ = n.weigh(ctx, proof.Source, [][]byte{proof.Attestation}) // It acts on what it finds.
+			}
+			if found.Awaited == "" {
+				n.lessenDoubt(ctx, found.Doubted)
 			}
 			return true
 		})
@@ -122,8 +138,9 @@ func (n *node) shareProof(proof *hindsight.Proof) {
 }
 
 func (n *node) takeFinding(found hindsight.Finding) {
-	n.shareProof(found.Proof)
-	n.awaitsWitness = found.Awaited != ""
+	if n.awaitsWitness = found.Awaited != ""; !n.awaitsWitness {
+		n.takeDoubt(found.Doubted)
+	}
 	n.core.Searched(found.Awaited)
 }
 

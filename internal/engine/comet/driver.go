@@ -122,6 +122,7 @@ func (n *node) advance() error {
 	if err := n.followStart(); err != nil {
 		return err
 	}
+	n.followDoubt()
 	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {

@@ -54,6 +54,7 @@ func (n *node) perform(effect any) error {
 	case decide.Report:
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
+		e.InDoubt = n.disk.hindsight.IsInDoubt()
 		encoded, _ := json.Marshal(e) // every field has a type that marshals
 		n.broadcast(reportMessage, e.Height, encoded)
 

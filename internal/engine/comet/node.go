@@ -75,6 +75,7 @@ type node struct {
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog
 	offSite   offSite
+	doubt     doubt
 	greetings greetings
 	plan      plan
 	// signerChanged is raised when an outside key begins or ceases to fail.

@@ -7,7 +7,8 @@
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof outlasts a restart. It lapses when those validators hand over, since retired keys may sign any height.
 //   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block. A fenced
-//     ledger's archive has every attested block, so its denial is enough. The members are still asked, and heeded.
+//     ledger's archive has every attested block, so its denial is enough, with that of one peer if the start is cold.
+//     The other peers are still asked, and heeded, and the node is told which of them to doubt meanwhile.
 //   - A proof that comes once the node has made a block of that height is compared with that block.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //
@@ -40,6 +41,8 @@ type Tip struct {
 	Registry *registry.Registry
 	// CheckFence, if set, returns nil if the archive keeps this data from signing over any later block.
 	CheckFence func(ctx context.Context, height uint64) error
+	// Running says that the node has gone on already, and asks only to end a doubt.
+	Running bool
 	watermark.Start
 }
 

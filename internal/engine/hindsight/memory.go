@@ -33,6 +33,8 @@ type memory struct {
 	// shown before it. No time tells them from the blocks that are yet to be made.
 	Ahead    []string `json:"ahead,omitempty"`
 	Disowned []string `json:"disowned,omitempty"`
+	// InDoubt says that the node has gone on from a cold start without the answers of some peers.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// LostBeforeMs is the generation's.
 	LostBeforeMs int64 `json:"lost_before_ms,omitempty"`
 }

@@ -150,6 +150,10 @@ func (t Tip) awaited(h hearing) string {
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))
+	case h.isFenced() && cold && h.denials[Member]+h.denials[Operator] == 0 && len(t.peersAmong(h.unheard)) > 0:
+		// It could take no call, and its blocks would make a second history if the bucket has gone back too.
+		return fmt.Sprintf("its start is cold, so it waits for one member to say that it has seen no later block, and "+
+			"has no such answer from %s; %s", Describe(members), orName)
 	case h.isFenced():
 		return ""
 	case cold && len(h.unheard) > 0:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,10 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 		{"cold", "", "knows of no member"},
 		{"cold", "archive+", "knows of no member"},
 		{"cold", "operator+", ""},
-		{"cold", "gate+ archive+ customs- bank-", ""},
+		{"cold", "gate+ archive+ customs- bank+", ""},
+		{"cold", "gate+ archive+ customs- bank-", "waits for one member"},
+		{"cold", "gate+ archive+ customs- operator+", ""},
+		{"cold", "gate+ archive+ stranger-", ""},
 		{"cold", "gate+ archive+", ""},
 		{"cold", "gate+ archive+ customs!", "denied by customs ("},
 		{"cold", "gate+ archive! customs+", "denied by archive ("},
@@ -150,10 +154,26 @@ func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 	})
 }
 
+func TestAPeerThatAColdStartDidNotWaitForStaysInDoubtAcrossRestarts(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.CheckFence = func(context.Context, uint64) error { return nil }
+		want := func(start, witnesses string, doubted ...string) {
+			if found, _ := n.start(cast(witnesses)...); found.Awaited != "" || !slices.Equal(found.Doubted, doubted) {
+				n.t.Errorf("%s awaits %q, and doubts %q", start, found.Awaited, found.Doubted)
+			}
+		}
+		want("a cold start", "archive+ bank+ stranger- customs-", "customs")
+		n.tip.Continuity = watermark.Unbroken
+		want("a restart", "archive+ bank+ customs-", "customs")
+		want("one that hears the peer", "archive+ bank+ customs+")
+		want("one after that", "archive+ bank+ customs-")
+	})
+}
+
 func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.CheckFence = func(context.Context, uint64) error { return nil }
-		sources := append(cast("archive+"), of("customs", 1, showing("customs", 20*time.Second, n.block(9, ago(0)))))
+		sources := append(cast("archive+ bank+"), of("customs", 1, showing("customs", 20*time.Second, n.block(9, ago(0)))))
 		for member := range 1000 {
 			sources = append(sources, cast(fmt.Sprint("member", member, "----"))...)
 		}

@@ -74,6 +74,8 @@ type Finding struct {
 	Unheard []Unheard
 	// Awaited says why the node may not go on without more answers. It is "" if it may.
 	Awaited string
+	// Doubted are the peers that it may go on without, but must not call until they have answered.
+	Doubted []string
 }
 
 // Search is one node's. It is safe for concurrent use.
@@ -132,7 +134,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	defer cancel()
 	var awaited string
 	// It is settled once the node may go on, and stays so whoever joins meanwhile.
-	began, settled := time.Now(), false
+	began, settled, doubts := time.Now(), tip.Running, false
 	p := &poll{
 		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
@@ -158,7 +160,14 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 				awaited = tip.awaited(p.hearing())
 				settled = awaited == ""
 			}
-			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 && settled {
+			found := p.finding(awaited)
+			if settled {
+				var err error
+				if found.Doubted, err = s.noteDoubt(tip, found.Unheard); err != nil {
+					return err
+				}
+			}
+			if doubts = found.Doubted != nil; !report(found) || len(found.Unknown) == 0 && settled {
 				return nil
 			}
 		}
@@ -186,7 +195,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 				p.askForTheUnheard()
 				p.askOneAgain()
 			}
-			again = time.After(p.retryAfter(time.Since(began), settled))
+			again = time.After(p.retryAfter(time.Since(began), settled && !doubts))
 		case <-shared:
 			overdue = true
 		case <-p.pace.lulled.C:

@@ -75,7 +75,8 @@ func (t *ticket) ways(yield func(way) bool) {
 type admission struct {
 	limits Limits
 	// outage is the refusal to give while the ledger cannot be reached.
-	outage *ferryv1.Failure
+	outage  *ferryv1.Failure
+	unheard unheard
 	// held counts operations from admission until their block, and services does so for each.
 	held     Usage
 	services map[string]*Usage
@@ -133,9 +134,11 @@ func (a *admission) wayTo(to contract.Address) way {
 
 // admit returns a refusal, or else the ticket is owed a release.
 func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) *ferryv1.Failure {
-	switch {
+	switch doubted := a.unheard.refusal(op); {
 	case a.outage != nil:
 		return a.outage
+	case doubted != nil:
+		return doubted
 	case t.size > maxOpBytes:
 		failure := cause.Invalid("%d bytes is more than a transaction of this ledger holds", t.size)
 		failure.TooLarge = true

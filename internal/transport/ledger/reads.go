@@ -93,6 +93,13 @@ func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledg
 	// Keys are dated by this. One that is dated too early is still saved, and one too late is not.
 	slices.SortFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
 	info := agreed[0]
+	// No liar may keep calls from a peer.
+	for _, other := range agreed[1:] {
+		info.Unheard = slices.DeleteFunc(info.Unheard, func(peer string) bool {
+			return !slices.Contains(other.Unheard, peer)
+		})
+		info.KeysInDoubt = info.KeysInDoubt && other.KeysInDoubt
+	}
 	info.AgeMs = max(info.AgeMs, 0)
 	if agreed[len(agreed)-1].AgeMs > info.AgeMs+clockSlack.Milliseconds() {
 		info.AgeMs = max(info.AgeMs, c.clockMs(ctx)-info.TimeUnixMs)

@@ -1945,7 +1945,11 @@ type InfoResponse struct {
 	// The node has signed a later block than `height`, which other nodes may have shown already.
 	Pending bool `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The round trip within which this node reaches a quorum of its ledger's validators, or zero if it does not know.
-	QuorumTripUs  int64 `protobuf:"varint,17,opt,name=quorum_trip_us,json=quorumTripUs,proto3" json:"quorum_trip_us,omitempty"`
+	QuorumTripUs int64 `protobuf:"varint,17,opt,name=quorum_trip_us,json=quorumTripUs,proto3" json:"quorum_trip_us,omitempty"`
+	// The peers that have yet to answer the node since a cold start, and may have seen calls that its data lacks.
+	Unheard []string `protobuf:"bytes,18,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// For now, it does not say of any key that it has no call.
+	KeysInDoubt   bool `protobuf:"varint,19,opt,name=keys_in_doubt,json=keysInDoubt,proto3" json:"keys_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2073,20 @@ func (x *InfoResponse) GetQuorumTripUs() int64 {
 		return x.QuorumTripUs
 	}
 	return 0
+}
+
+func (x *InfoResponse) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *InfoResponse) GetKeysInDoubt() bool {
+	if x != nil {
+		return x.KeysInDoubt
+	}
+	return false
 }
 
 // CallRef names a call by its service and key, or by its pair and index.
@@ -4516,7 +4534,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x13AnsweredUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\r\n" +
-	"\vInfoRequest\"\xd1\x03\n" +
+	"\vInfoRequest\"\x8f\x04\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\tR\x06engine\x12\x16\n" +
@@ -4534,7 +4552,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	" \x01(\x03R\rstartedUnixMs\x12\x15\n" +
 	"\x06age_ms\x18\x0f \x01(\x03R\x05ageMs\x12\x18\n" +
 	"\apending\x18\x10 \x01(\bR\apending\x12$\n" +
-	"\x0equorum_trip_us\x18\x11 \x01(\x03R\fquorumTripUs\"o\n" +
+	"\x0equorum_trip_us\x18\x11 \x01(\x03R\fquorumTripUs\x12\x18\n" +
+	"\aunheard\x18\x12 \x03(\tR\aunheard\x12\"\n" +
+	"\rkeys_in_doubt\x18\x13 \x01(\bR\vkeysInDoubt\"o\n" +
 	"\aCallRef\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +

@@ -17,7 +17,7 @@ const (
 )
 
 // Report is what a node tells its peers when it connects, and whenever it changes. The caller fills in Oldest, Proofs,
-// Signed and ClockUs.
+// Signed, ClockUs and InDoubt.
 type Report struct {
 	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
 	Height int64 `json:"height"`
@@ -32,6 +32,8 @@ type Report struct {
 	OneShort bool `json:"one_short"`
 	// Searching says that it has yet to find out whether there are later blocks. It is then neither of those.
 	Searching bool `json:"searching,omitempty"`
+	// InDoubt says that it has gone on from a cold start without the answers of some other ledgers.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.

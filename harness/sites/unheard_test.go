@@ -1,0 +1,97 @@
+package sites_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// startWithTwoPeers returns port, which is fenced through a bucket, beside bank and mint.
+func startWithTwoPeers(t *testing.T) (w *world, bucketDir string) {
+	t.Parallel()
+	port, bucketDir := testnet.Ledger("port"), t.TempDir()
+	port.Engine, port.BlockMS = netfile.Comet, 100
+	port.Archive, port.OffSite = frontedBucketIn(t, bucketDir, func(*http.Request) {}), true
+	w = &world{Net: testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("mint"))}
+	w.Eventually("call port/echo bank/echo --key first", "executed")
+	// A node notes within moments that its start is over.
+	w.Until("each gate shows a finished start", func() bool {
+		started := 0
+		for _, path := range objects(bucketDir, "port.recovery/f*/v*") {
+			if gate, _ := os.ReadFile(path); strings.Contains(string(gate), `"started":true`) {
+				started++
+			}
+		}
+		return started == len(portNodes)
+	})
+	return w, bucketDir
+}
+
+const stillUnheard = "bank has not answered since this ledger's cold start"
+
+// B6: only the pairs with the member that is down wait for it.
+func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
+	w, _ := startWithTwoPeers(t)
+	w.Stop("bank.node0")
+	w.cutPower()
+	w.startPort()
+	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
+	w.Eventually("call port/echo bank/echo --key second --wait 1s", stillUnheard)
+
+	t.Log("nodes that start warm, on machines that have lost their notes, share the doubt")
+	for _, node := range portNodes {
+		w.Stop(node)
+		w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
+		w.Start(node)
+		w.Succeeds("call port/echo mint/echo --key after-"+node, "executed")
+		w.Until(node+" has asked for itself", func() bool {
+			note, _ := os.ReadFile(filepath.Join(w.Layout.NodeState(node), hindsight.File))
+			return strings.Contains(string(note), "in_doubt")
+		})
+	}
+	w.Revive("port.gateway0")
+	w.Eventually("call port/echo bank/echo --key second --wait 1s", stillUnheard)
+	w.Start()
+	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
+}
+
+// B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
+func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
+	w, bucketDir := startWithTwoPeers(t)
+	w.Stop("mint.node0")
+	w.kill(w.portProcesses())
+	dirs := []string{bucketDir, filepath.Dir(w.Layout.AnchorFile("port"))}
+	for _, node := range portNodes {
+		dirs = append(dirs, w.Layout.NodeData(node), w.Layout.NodeState(node))
+	}
+	snapshot := t.TempDir()
+	for i, dir := range dirs {
+		w.copy(dir, filepath.Join(snapshot, strconv.Itoa(i)))
+	}
+	w.startPort()
+	w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
+	w.cutPower()
+	w.Stop("relay-0")
+	for i, dir := range dirs {
+		w.Must(errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(snapshot, strconv.Itoa(i)), dir)))
+	}
+	w.Pause(w.Process("bank.node0"))
+	w.Start("mint.node0")
+	w.startPort()
+
+	w.Eventually("call port/echo bank/echo --key another --detach --wait 1s", stillUnheard)
+	w.Eventually("trace port/echo payment", "cannot tell that the ledger lacks a call")
+	w.Must(w.Process("bank.node0").Signal(syscall.SIGCONT))
+	w.Until("bank shows port the later blocks", func() bool {
+		return w.hasLogged("holds an attestation of block", portNodes[0]) || w.hasLogged("two histories", portNodes[0])
+	})
+}

@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+// askUnheardEvery is how soon the gateway takes calls to a peer that has answered its ledger's nodes.
+const askUnheardEvery = time.Second
+
+// followUnheard returns once the nodes have heard every peer since their cold start. Only a gateway that starts with
+// them need ask: one that ran on has seen any block that they have lost, and shows them that.
+func (g *gateway) followUnheard(ctx context.Context) {
+	for g.submitter.HasUnheard() && wake.Sleep(ctx, askUnheardEvery) {
+		asking, cancel := context.WithTimeout(ctx, probeWait)
+		if info, err := g.ledger.Info(asking, &ledgerv1.InfoRequest{}); err == nil {
+			g.submitter.SetUnheard(info.Unheard, info.KeysInDoubt)
+		}
+		cancel()
+	}
+}
