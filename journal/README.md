@@ -158,6 +158,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [easing](easing.md): which ledgers leave longer gaps when cores are short, and how soon.
 - [rejoining](rejoining.md): why a restarted validator took up to a minute to vote.
 - [far-silence](far-silence.md): how soon a relay leaves a node that hangs across an ocean.
+- [bound-fence](bound-fence.md): why no file moves a ledger's bucket, and no block does either.
+- [unheard-peers](unheard-peers.md): what waits for a peer that a cold start has not heard.
 - [power-cut](power-cut.md): what a fenced cold start asks of the other members.
 - [placement](placement.md): where a trial on separate machines puts ledgers and buckets, and what those need.
 - [pulling-links](pulling-links.md): how validators share their links under a flood.

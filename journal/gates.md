@@ -63,7 +63,7 @@ signature in the same generation, which a rehearsal never makes, and only once t
 
 The old place gets 3 s, and is then tried in the background. To wait for it would leave no way out of a bucket that is lost.
 
-The archive is therefore still a setting of each machine, and not part of the ledger's state. A block that moved it could not be attested while the old place is lost, which is when it matters,
+At that time the archive was still a setting of each machine, which [bound-fence](bound-fence.md) has changed. It was a setting, and not part of the ledger's state. A block that moved it could not be attested while the old place is lost, which is when it matters,
 and members withhold the address. The price is that each machine's file must be edited. In return for not trusting those files, a recovery counts the open gates.
 
 ## A store for each node

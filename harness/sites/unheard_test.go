@@ -89,7 +89,7 @@ func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	w.startPort()
 
 	w.Eventually("call port/echo bank/echo --key another --detach --wait 1s", stillUnheard)
-	w.Eventually("trace port/echo payment", "cannot tell that the ledger lacks a call")
+	w.Eventually("trace payment --from port/echo", "cannot tell that the ledger lacks a call")
 	w.Must(w.Process("bank.node0").Signal(syscall.SIGCONT))
 	w.Until("bank shows port the later blocks", func() bool {
 		return w.hasLogged("holds an attestation of block", portNodes[0]) || w.hasLogged("two histories", portNodes[0])

@@ -125,7 +125,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
 			QuorumTripUs:      s.quorumTripUs.Load(),
 		}
-		response.Unheard, response.KeysInDoubt = s.unheard.in(r.View)
+		response.Unheard, response.KeysInDoubt = s.unheard.in(r.Gone)
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()
 			response.Deliveries += count
@@ -155,7 +155,7 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 				return status, len(status.GetResult()), err
 			})
 		for i, status := range calls {
-			if err == nil && isDenial(status) && s.unheard.mayHave(r.View, request.GetCalls()[i]) {
+			if err == nil && isDenial(status) && s.unheard.mayHave(r.Gone, request.GetCalls()[i]) {
 				err = cannotDeny(request, "a peer has not answered since its cold start")
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/broker"
 )
 
 // keysInDoubtFor is how long a node says of no key that it has no call, while a peer is unheard. A key names no peer,
@@ -41,16 +40,16 @@ func (h *Host) SetUnheard(peers []string) {
 }
 
 // in leaves out the peers that are gone. keys says that any key's call may be with one of the rest.
-func (u *unheard) in(view *broker.View) (peers []string, keys bool) {
+func (u *unheard) in(isGone func(peer string) bool) (peers []string, keys bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	peers = slices.DeleteFunc(slices.Clone(u.peers), view.Gone)
+	peers = slices.DeleteFunc(slices.Clone(u.peers), isGone)
 	return peers, len(peers) > 0 && time.Since(u.since) < keysInDoubtFor
 }
 
 // mayHave reports whether an unheard peer may have a call that the state lacks.
-func (u *unheard) mayHave(view *broker.View, call *ledgerv1.CallRef) bool {
-	peers, keys := u.in(view)
+func (u *unheard) mayHave(isGone func(peer string) bool, call *ledgerv1.CallRef) bool {
+	peers, keys := u.in(isGone)
 	if call.GetPair() == nil {
 		return keys
 	}

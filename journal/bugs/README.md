@@ -280,6 +280,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [idle-ledger-raises-no-alert](idle-ledger-raises-no-alert.md): An idle ledger raised no alert for a dead route or a hung timer.
 - [idle-worker-is-refused-for-backpressure](idle-worker-is-refused-for-backpressure.md): An idle worker's calls were refused for backpressure.
 - [info-time-falls-back-after-outage](info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
+- [init-on-hosts-makes-ledgers-with-no-bucket](init-on-hosts-makes-ledgers-with-no-bucket.md): `ferry init --hosts` made ledgers with no bucket, and said nothing.
 - [inspection-reminds-too-early](inspection-reminds-too-early.md): The inspection example reminded too early.
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
@@ -730,6 +731,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
+- [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
@@ -738,6 +740,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
 - [sqlite-copies-cannot-start-together](sqlite-copies-cannot-start-together.md): Two copies of the SQLite example could not start together.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
+- [stale-file-ends-off-site-blocks](stale-file-ends-off-site-blocks.md): A fetched or stale network file silently ended off-site blocks.
 - [stale-index-hides-calls-after-a-rewind](stale-index-hides-calls-after-a-rewind.md): An adapter's index hid new calls after its chain went back.
 - [standard-attachment-delays-erasures](standard-attachment-delays-erasures.md): A document in constant use kept others past their period.
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
