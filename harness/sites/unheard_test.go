@@ -94,4 +94,5 @@ func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	w.Until("bank shows port the later blocks", func() bool {
 		return w.hasLogged("holds an attestation of block", portNodes[0]) || w.hasLogged("two histories", portNodes[0])
 	})
+	w.kill(w.portProcesses())
 }

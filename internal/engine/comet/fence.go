@@ -21,8 +21,9 @@ const needsBucket = "its ledger is off loopback, so it needs off-site blocks in 
 
 // unguarded says why the node may take no part in the next block, or is "".
 func (n *node) unguarded() string {
-	if n.chain.rules < registry.GuardedRules || n.chain.fence == offsite.Bound || n.cfg.OffLoopback == nil ||
-		!n.cfg.OffLoopback.Get() {
+	// A rehearsal's copy of the bucket may be a directory.
+	if n.chain.rules < registry.GuardedRules || n.chain.fence == offsite.Bound || n.cfg.generation.Rehearsal ||
+		n.cfg.OffLoopback == nil || !n.cfg.OffLoopback.Get() {
 		return ""
 	}
 	return needsBucket
