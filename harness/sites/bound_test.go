@@ -181,7 +181,7 @@ func startOffLoopback(t *testing.T, rules uint32) *testnet.Operator {
 	t.Parallel()
 	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
-	o.OK("init", "--ledgers", "port,bank", "--engine", "comet", "--validators", "1", "--block-ms", "50", "--relays", "1")
+	o.Expect("init --ledgers port,bank --engine comet --validators 1 --block-ms 50 --relays 1", 0)
 	network := o.Network()
 	port := network.Ledger("port")
 	port.Rules, port.Nodes[0].ConsensusAddress = rules, "port.invalid:7001"

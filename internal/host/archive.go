@@ -68,7 +68,8 @@ func (w *moveRequests) add(current *registry.Registry, admin registry.Key, next 
 	w.byAdmin[admin] = next
 	asking, _ := current.Approvers(func(key registry.Key) bool {
 		theirs := w.byAdmin[key]
-		return theirs.place == next.place && theirs.versioned == next.versioned && time.Since(theirs.at) < moveRequestLife
+		return theirs.place == next.place && theirs.versioned == next.versioned &&
+			time.Since(theirs.at) < moveRequestLife
 	})
 	return max(0, current.Need()-len(asking))
 }
@@ -88,7 +89,8 @@ func (s memberService) MoveArchive(
 	}
 	caller, known := rpcserver.Caller(ctx)
 	if !known || !current.IsAdmin(registry.Key(caller)) {
-		return nil, connect.Errorf(connect.CodePermissionDenied, "only an admin of %s moves its archive", s.config.Ledger)
+		return nil, connect.Errorf(connect.CodePermissionDenied, "only an admin of %s moves its archive",
+			s.config.Ledger)
 	} else if place == "" || len(place) > mostPlaceBytes {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "a place has 1 to %d bytes", mostPlaceBytes)
 	}

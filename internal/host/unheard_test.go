@@ -26,7 +26,7 @@ func TestANodeDeniesNoCallThatAnUnheardPeerMayHave(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		if !mayHave("bank/pay") || mayHave("mint/pay") {
-			t.Errorf("it doubts the unheard peer's pair: %v, and another's: %v", mayHave("bank/pay"), mayHave("mint/pay"))
+			t.Errorf("it doubts the peer's pair: %v, and another's: %v", mayHave("bank/pay"), mayHave("mint/pay"))
 		}
 		if !h.unheard.mayHave(noneGone, byKey) {
 			wrong = errors.New("a key is denied while its call's peer may be away")

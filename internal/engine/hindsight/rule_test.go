@@ -173,7 +173,8 @@ func TestAPeerThatAColdStartDidNotWaitForStaysInDoubtAcrossRestarts(t *testing.T
 func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.CheckFence = func(context.Context, uint64) error { return nil }
-		sources := append(cast("archive+ bank+"), of("customs", 1, showing("customs", 20*time.Second, n.block(9, ago(0)))))
+		sources := append(cast("archive+ bank+"),
+			of("customs", 1, showing("customs", 20*time.Second, n.block(9, ago(0)))))
 		for member := range 1000 {
 			sources = append(sources, cast(fmt.Sprint("member", member, "----"))...)
 		}

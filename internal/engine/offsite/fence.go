@@ -243,7 +243,7 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 }
 
 // mayReturnTo reports whether a node that has no note of leaving may open a gate that was closed. Either the admins
-// have since moved the ledger back, or the validator went on with no gate, and only its start tells it from an old copy.
+// have since moved the ledger back, or the validator went on with no gate, and only its start tells it from a copy.
 func (k *Keeper) mayReturnTo(g *gate) bool {
 	return k.config.Departure.openings.Edition > g.Edition || g.MovedTo == nowhere && k.hasStarted()
 }

@@ -89,7 +89,7 @@ func (a *Admin) moveNode(ctx context.Context, node netfile.Node, order, trial *m
 	moved := answer.GetMoved()
 	ctx, cancel := context.WithTimeout(ctx, restartWithin)
 	defer cancel()
-	for !(answer.GetMoved() && answer.GetRunning()) && wake.Sleep(ctx, restartPoll) {
+	for (!answer.GetMoved() || !answer.GetRunning()) && wake.Sleep(ctx, restartPoll) {
 		answer, _ = a.askToMove(ctx, node, trial) // A node that is starting may not answer.
 		moved = moved || answer.GetMoved()
 	}

@@ -40,7 +40,7 @@ func settingsOf(l *netfile.Ledger) directory.Settings {
 // bound ledger has left is news, since a file that names it is only old.
 func (n archiveNote) isNews(file directory.Settings) bool {
 	isNamed := file.Place != "" && file.Place != netfile.WithheldArchive
-	return isNamed && file != n.Heeded && !(n.Bound && slices.Contains(n.Left, file.Place))
+	return isNamed && file != n.Heeded && (!n.Bound || !slices.Contains(n.Left, file.Place))
 }
 
 // isContradictedBy reports whether a network file would take a bound ledger elsewhere.
