@@ -136,6 +136,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
 
@@ -245,5 +246,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
+- [store-of-documents](store-of-documents.md): whose a store is, how parts are destroyed with no ledger and no clock, and why folders kept their names.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.
