@@ -20,7 +20,7 @@ import (
 const (
 	// probeWithin is how long a node has to answer, which includes its probe of a distant store.
 	probeWithin = 10 * time.Second
-	// restartWithin is how long the next node's move waits for one that starts afresh, and restartPoll how often it asks.
+	// The next node waits for restartWithin at most, while the last one starts afresh.
 	restartWithin, restartPoll = 5 * time.Second, 100 * time.Millisecond
 )
 
