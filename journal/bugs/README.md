@@ -290,6 +290,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [idle-ledger-raises-no-alert](idle-ledger-raises-no-alert.md): An idle ledger raised no alert for a dead route or a hung timer.
 - [idle-worker-is-refused-for-backpressure](idle-worker-is-refused-for-backpressure.md): An idle worker's calls were refused for backpressure.
 - [info-time-falls-back-after-outage](info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
+- [init-on-hosts-makes-ledgers-with-no-bucket](init-on-hosts-makes-ledgers-with-no-bucket.md): `ferry init --hosts` made ledgers with no bucket, and said nothing.
 - [inspection-reminds-too-early](inspection-reminds-too-early.md): The inspection example reminded too early.
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
@@ -504,6 +505,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [period-erases-a-results-document](period-erases-a-results-document.md): A period erased the document of a call that had just ended.
 - [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
 - [postgres-test-server-takes-a-minute-to-start](postgres-test-server-takes-a-minute-to-start.md): A test's PostgreSQL server took a minute to start.
+- [power-cut-during-a-move-halts-the-ledger](power-cut-during-a-move-halts-the-ledger.md): A power cut during a move halted the ledger for good.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
 - [proof-lacks-a-late-documents-salt](proof-lacks-a-late-documents-salt.md): A proof lacked the salt of a result's document that was on its way.
@@ -535,6 +537,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-gives-up-while-nodes-restart](read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [reading-a-simulated-archive-panics](reading-a-simulated-archive-panics.md): `--from archive` panicked for a simulated ledger.
 - [reads-of-a-millisecond-blame-the-contract](reads-of-a-millisecond-blame-the-contract.md): Reads of a millisecond were blamed on the Query handler.
+- [rebuilt-node-cannot-return-to-its-bucket](rebuilt-node-cannot-return-to-its-bucket.md): A node from its kit never signed once off-site blocks were back.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals do not cover whoever has a member's record key.
@@ -751,6 +754,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
+- [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
@@ -759,6 +763,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
 - [sqlite-copies-cannot-start-together](sqlite-copies-cannot-start-together.md): Two copies of the SQLite example could not start together.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
+- [stale-file-ends-off-site-blocks](stale-file-ends-off-site-blocks.md): A fetched or stale network file silently ended off-site blocks.
 - [stale-index-hides-calls-after-a-rewind](stale-index-hides-calls-after-a-rewind.md): An adapter's index hid new calls after its chain went back.
 - [standard-attachment-delays-erasures](standard-attachment-delays-erasures.md): A document in constant use kept others past their period.
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
@@ -768,6 +773,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
+- [store-was-probed-only-once](store-was-probed-only-once.md): A store that stopped heeding conditions was never probed again.
 - [stopped-validators-last-copy-spoils-the-bucket](stopped-validators-last-copy-spoils-the-bucket.md): The last copies of stopped validators passed for a second history.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
