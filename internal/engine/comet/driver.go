@@ -95,6 +95,9 @@ func (n *node) advance() error {
 			err = n.takeEarly()
 		}
 		if err == nil {
+			err = n.regainAttestations()
+		}
+		if err == nil {
 			err = n.passParcels()
 		}
 		if err == nil {
@@ -119,6 +122,7 @@ func (n *node) advance() error {
 	if err := n.followStart(); err != nil {
 		return err
 	}
+	n.followDoubt()
 	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {
@@ -138,7 +142,7 @@ func (n *node) facts() decide.Facts {
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
 		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(), Mute: n.isMute(),
 	}
-	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped)
+	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped, n.unguarded())
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested, facts.Disputed = n.chain.unattested[0].since, n.dispute()
 		facts.Uncopied = n.offSite.holdsUp(n.chain.unattested[0])
@@ -174,7 +178,7 @@ func (n *node) open() error {
 		return err
 	}
 	n.followFence()
-	return nil
+	return n.bind()
 }
 
 // resume goes on from whatever the store holds: at the start, and after copying from peers.
