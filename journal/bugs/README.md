@@ -618,6 +618,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-ledger-ignores-its-archive](restored-ledger-ignores-its-archive.md): After a restore, a start no longer saw the archive's later blocks.
 - [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
+- [restored-webhook-service-oversells-by-a-held-vote](restored-webhook-service-oversells-by-a-held-vote.md): A restored webhook service sold its stock twice.
 - [results-documents-block-each-other](results-documents-block-each-other.md): Results' documents blocked each other, and swamped the gateway.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.

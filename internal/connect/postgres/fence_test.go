@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	connectrpc "connectrpc.com/connect/v2"
 
@@ -123,43 +122,17 @@ func TestALostPaymentThatIsHeldUpCannotFollowACallThatTookItsMoney(t *testing.T)
 // The copy of a database that is lost has accepted a call on each of two lanes, and a newcomer gets only one of them.
 func TestNoVoteOfALostDatabaseCountsAfterTheCheck(t *testing.T) {
 	b := south(t)
-	runs := make(chan *ferryv1.Run, 2)
-	var working sync.WaitGroup
-	ctx, stop := context.WithCancel(b.Ctx)
-	defer func() { stop(); working.Wait() }()
-	worker := client.Worker{
-		Service: "bank", Shared: true, Concurrency: 8,
-		Commit: func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil },
-		Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-			if run.Pair.Lane == 2 {
-				// Its gateway then waits thrice as long for a vote, before it takes its pairs.
-				connect.Sleep(ctx, 3*time.Second)
-				return []client.Vote{{Refuse: true}}, nil
-			}
-			select {
-			case runs <- run:
-			default:
-			}
-			<-ctx.Done()
-			return nil, ctx.Err()
-		},
-	}
-	c := b.Client("south")
-	working.Go(func() { _ = c.Work(ctx, worker) })
-	b.send(payment(2, "ann", 0))("rolled_back refused")
-	ends := []func(string){b.send(payment(0, "ann", -2000)), b.send(payment(1, "ann", -2000))}
-	held := new(ferryv1.VoteRequest)
-	for range ends {
-		run := <-runs
-		ballot := &ferryv1.Ballot{Pair: run.Pair, Round: run.Round, Votes: []*ferryv1.Vote{{Index: 1}}}
-		held.Ballots = append(held.Ballots, ballot)
-	}
+	var ends []func(string)
+	release := b.HoldVotes("south", "bank", func(lane uint8) {
+		if lane == 2 {
+			b.send(payment(2, "ann", 0))("rolled_back refused")
+		} else {
+			ends = append(ends, b.send(payment(lane, "ann", -2000)))
+		}
+	})
 	b.connect()
 	b.becomes("SELECT checked FROM ferry.copies", "true")
-	_, err := b.Link("south", b.Token("south")).Vote(b.Ctx, held)
-	b.Must(err)
-	b.closeFences(1) // It reaches the ledger behind the votes.
-	stop()
+	release()
 	for _, end := range ends {
 		end(uncovered)
 	}

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	connectrpc "connectrpc.com/connect/v2"
-
 	"tidewater.example/ferry/internal/connect"
 )
 
@@ -51,10 +49,6 @@ func (t *term) barVotes(ctx context.Context) error {
 		connect.Sleep(ctx, behindPause)
 	}
 	err := t.client.Disband(ctx, t.Service)
-	if connectrpc.CodeOf(err) == connectrpc.CodeUnimplemented {
-		t.Logger.Warn("its gateway is of the release before, and cannot void the votes of a database that was put back")
-		err = nil
-	}
 	t.barred.Store(err == nil)
 	return err
 }

@@ -16,6 +16,9 @@ func (k *connector) findCursors(c *client.Client) (map[string]*ferryv1.Cursor, e
 	pasts := map[string]connect.Past{outcomes: connect.Outcomes}
 	if k.Serve {
 		pasts[verdicts] = connect.Verdicts
+		if err := k.barVotes(c); err != nil {
+			return nil, err
+		}
 	}
 	cursors, changed := map[string]*ferryv1.Cursor{}, map[string]*ferryv1.Cursor{}
 	for stream, past := range pasts {
@@ -45,4 +48,13 @@ func (k *connector) findCursors(c *client.Client) (map[string]*ferryv1.Cursor, e
 	k.Logger.Info("delivering all from a block on before any offer, as each start with --from-block does",
 		"block", k.FromBlock)
 	return cursors, nil
+}
+
+// barVotes voids the votes that are on their way, unless the spool shows that the service has kept its reservations.
+// Whatever those votes have decided is then in the blocks that the client has heard of.
+func (k *connector) barVotes(c *client.Client) error {
+	if cursor, err := k.spool.cursor(verdicts); err != nil || cursor != nil && k.FromBlock == 0 {
+		return err
+	}
+	return c.Disband(k.ctx, k.Service)
 }

@@ -48,6 +48,31 @@ func TestARestoredServiceGetsNoOfferBeforeAllThatItHasLost(t *testing.T) {
 	d.Until("the replay is over", func() bool { return !d.doctorSays("no call is offered until") })
 }
 
+// The service's data had reserved for two calls, and the data that is put back refuses them.
+func TestNoVoteOfALostServiceCountsAfterAStartFromABlock(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	port := d.Client("port")
+	var held []client.Saved
+	release := d.HoldVotes("customs", "desk", func(lane uint8) {
+		if lane == 2 {
+			d.call(port, 2, "")
+			return
+		}
+		saved, err := port.Send(d.Ctx, client.Call{From: "echo", To: "customs/desk", Lane: lane, Payload: []byte("guns")})
+		d.Must(err)
+		held = append(held, saved)
+	})
+	d.start("hook", "--from-block", "1")
+	release()
+	for _, saved := range held {
+		status, err := port.Await(d.Ctx, "echo", saved)
+		if d.Must(err); string(status.Result) != "banned" {
+			t.Errorf("a lost vote has decided a call: %v", status)
+		}
+	}
+}
+
 func (d *desk) doctorSays(text string) bool {
 	out, said, _ := d.Try("doctor")
 	return strings.Contains(out+said, text)
