@@ -4138,12 +4138,14 @@ type DocumentsResponse struct {
 	Loan    *Transfer   `protobuf:"bytes,7,opt,name=loan,proto3" json:"loan,omitempty"`
 	Wants   []*Transfer `protobuf:"bytes,8,rep,name=wants,proto3" json:"wants,omitempty"`
 	// The number from which to read on, and whether there may be more there already.
-	NextWant      uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
-	MoreWants     bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
-	Erasures      []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	LastErasure   uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
-	Expired       []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
-	Transferring  []string      `protobuf:"bytes,14,rep,name=transferring,proto3" json:"transferring,omitempty"`
+	NextWant     uint64        `protobuf:"varint,9,opt,name=next_want,json=nextWant,proto3" json:"next_want,omitempty"`
+	MoreWants    bool          `protobuf:"varint,10,opt,name=more_wants,json=moreWants,proto3" json:"more_wants,omitempty"`
+	Erasures     []*v1.Erasure `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	LastErasure  uint64        `protobuf:"varint,12,opt,name=last_erasure,json=lastErasure,proto3" json:"last_erasure,omitempty"`
+	Expired      []string      `protobuf:"bytes,13,rep,name=expired,proto3" json:"expired,omitempty"`
+	Transferring []string      `protobuf:"bytes,14,rep,name=transferring,proto3" json:"transferring,omitempty"`
+	// The name of the node's generation, if its engine has those. The store of documents is marked with it.
+	Generation    string `protobuf:"bytes,15,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4274,6 +4276,13 @@ func (x *DocumentsResponse) GetTransferring() []string {
 		return x.Transferring
 	}
 	return nil
+}
+
+func (x *DocumentsResponse) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
 }
 
 // Transfer is a loan to a peer, or a want of a peer's document.
@@ -4684,7 +4693,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rerasures_from\x18\x05 \x01(\x04R\ferasuresFrom\x12\x12\n" +
 	"\x04want\x18\x06 \x01(\x04R\x04want\x12+\n" +
 	"\x12expired_by_unix_ms\x18\a \x01(\x03R\x0fexpiredByUnixMs\x12\"\n" +
-	"\ftransferring\x18\b \x01(\bR\ftransferring\"\xe3\x03\n" +
+	"\ftransferring\x18\b \x01(\bR\ftransferring\"\x83\x04\n" +
 	"\x11DocumentsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x1a\n" +
@@ -4701,7 +4710,10 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\berasures\x18\v \x03(\v2\x11.ferry.v1.ErasureR\berasures\x12!\n" +
 	"\flast_erasure\x18\f \x01(\x04R\vlastErasure\x12\x18\n" +
 	"\aexpired\x18\r \x03(\tR\aexpired\x12\"\n" +
-	"\ftransferring\x18\x0e \x03(\tR\ftransferring\"\xc5\x01\n" +
+	"\ftransferring\x18\x0e \x03(\tR\ftransferring\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tR\n" +
+	"generation\"\xc5\x01\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
