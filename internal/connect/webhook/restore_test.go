@@ -59,7 +59,8 @@ func TestNoVoteOfALostServiceCountsAfterAStartFromABlock(t *testing.T) {
 			d.call(port, 2, "")
 			return
 		}
-		saved, err := port.Send(d.Ctx, client.Call{From: "echo", To: "customs/desk", Lane: lane, Payload: []byte("guns")})
+		guns := client.Call{From: "echo", To: "customs/desk", Lane: lane, Payload: []byte("guns")}
+		saved, err := port.Send(d.Ctx, guns)
 		d.Must(err)
 		held = append(held, saved)
 	})

@@ -10,8 +10,8 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// HoldVotes has a shared copy of a service accept the first calls of lanes 0 and 1, and holds those votes up. A copy that
-// joins it gets only one of the two lanes. send makes a call on a lane, and must wait for its end on lane 2 alone.
+// HoldVotes has a shared copy of a service accept the first calls of lanes 0 and 1, and holds those votes up. A copy
+// that joins it gets only one of the two lanes. send makes a call on a lane, and waits for its end on lane 2 alone.
 // release gives the votes to the ledger, and ends the copy.
 func (n *Net) HoldVotes(ledger, service string, send func(lane uint8)) (release func()) {
 	runs := make(chan *ferryv1.Run, 2)
