@@ -37,6 +37,8 @@ type offSite struct {
 	leaving *offsite.Departure
 	// alone says that the ledger is fenced through a bucket.
 	alone atomic.Bool
+	// bound says that the node's Placement has been told so.
+	bound bool
 }
 
 // holdsUp says why a block has waited long for its copy, or "".
@@ -194,7 +196,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fenced
+	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fence.IsFenced()
 	noted.IsDecided = n.isDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {
