@@ -29,6 +29,7 @@ type thawedPeer struct {
 func (s *thawedPeer) Release()                      { s.released = true }
 func (s *thawedPeer) Registry() *registry.Registry  { return &s.registry }
 func (*thawedPeer) Pardons(*route.Seal, int64) bool { return true }
+func (*thawedPeer) PaidUntilMs(string) int64        { return 0 }
 func (*thawedPeer) CheckRoot([]byte) error          { return nil }
 
 func (*thawedPeer) Moved(route.Hash) ([]string, bool, route.Hash) { return nil, true, route.Hash{} }

@@ -262,6 +262,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
 - [held-call-passes-for-a-halt](held-call-passes-for-a-halt.md): A held call made its ledger look halted.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
+- [held-delivery-crowds-every-block](held-delivery-crowds-every-block.md): A dead peer's held call had other peers' calls refused.
 - [held-object-stops-later-erasures](held-object-stops-later-erasures.md): One held object stopped all later erasures.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.

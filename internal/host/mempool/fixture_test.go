@@ -101,6 +101,7 @@ type state struct {
 	before, mark route.Hash
 	moved        []string
 	reads        int
+	paidUntilMs  map[string]int64
 }
 
 func (s *state) Moved(since route.Hash) (peers []string, all bool, mark route.Hash) {
@@ -118,6 +119,7 @@ func (s *state) Rewound(peer string, segment uint64) route.Receiver {
 	return receiver
 }
 func (s *state) Pardons(*route.Seal, int64) bool         { return false }
+func (s *state) PaidUntilMs(peer string) int64           { return s.paidUntilMs[peer] }
 func (s *state) Rehearse() func(*txn.Tx) error           { return nil }
 func (s *state) NextSequence(session txn.Session) uint64 { return s.ran[session] + 1 }
 

@@ -52,6 +52,8 @@ type State interface {
 	Rewound(peer string, segment uint64) route.Receiver
 	// Pardons reports whether a seal may be from before its source was thawed, and so cannot freeze it.
 	Pardons(seal *route.Seal, attestedMs int64) bool
+	// PaidUntilMs is the time before which no block takes a peer's delivery, by the intake rate in its terms.
+	PaidUntilMs(peer string) int64
 	// Rehearse gives the next block's answer to each of a run of deliveries.
 	Rehearse() func(delivery *txn.Tx) error
 	// NextSequence is zero for a session that is forgotten.
@@ -84,7 +86,7 @@ type Pool struct {
 type entry struct {
 	tx *txn.Tx
 	load
-	// blocks counts those that were made while it waited.
+	// blocks counts those that were made while it waited for room.
 	blocks int
 	// rehearsed is set once it has waited or passed a rehearsal. If it fails in a block after all, its lane lapses.
 	rehearsed bool
@@ -155,6 +157,11 @@ func (p *Pool) Advance(state State) {
 	}
 	p.crowded = steps > p.config.BlockSteps
 	p.rebuild(nil)
+	for _, l := range p.lanes {
+		if len(l.entries) > 0 && p.waitsOnItself(l.peer) {
+			l.entries[0].blocks = 0
+		}
+	}
 	lapsed := false
 	for i, q := range queues {
 		if len(q.entries) == 0 || q.entries[0].tx != heads[i] || i < len(p.lanes) && p.IsHeld(p.lanes[i].peer) {
@@ -173,6 +180,11 @@ func (p *Pool) Advance(state State) {
 
 // IsHeld is as in Config.
 func (p *Pool) IsHeld(peer string) bool { return p.config.IsHeld != nil && p.config.IsHeld(peer) }
+
+// waitsOnItself reports whether an empty block would leave a peer's delivery out too. That crowds nobody (R30).
+func (p *Pool) waitsOnItself(peer string) bool {
+	return p.IsHeld(peer) || p.config.NowMs != nil && p.state.PaidUntilMs(peer) > p.config.NowMs()
+}
 
 // Rewind moves the pool back to an earlier state. The orphans, transactions of the lost blocks in
 // their old order, go ahead of those that wait. They are taken whatever the room, since a ledger has

@@ -173,6 +173,31 @@ func TestADeliveryThatWaitsThroughTwoBlocksIsPassedOver_R8(t *testing.T) {
 	}
 }
 
+func TestADeliveryThatWaitsOnItsOwnPeerIsNotPassedOver_R30(t *testing.T) {
+	l, waits := newLedger(t, "held", "hasty", "sound"), true
+	l.config.IsHeld = func(peer string) bool { return waits && peer == "held" }
+	l.config.NowMs = func() int64 { return 1000 }
+	for _, peer := range []string{"held", "hasty", "sound"} {
+		l.expect((&source{name: peer, validator: validator}).deliver(t, calls(1, 1)), Accepted)
+	}
+	paidUntilMs := map[string]int64{"hasty": 1001, "sound": 1000}
+	expectAfter := func(blocks int, want ...string) {
+		t.Helper()
+		for range blocks {
+			next := *l.tip
+			next.paidUntilMs = paidUntilMs
+			l.Advance(&next)
+		}
+		if got := l.PassedOver(); !slices.Equal(got, want) {
+			t.Errorf("%v are passed over, want %v", got, want)
+		}
+	}
+	expectAfter(3, "sound")
+	waits, paidUntilMs = false, nil
+	expectAfter(1, "sound")
+	expectAfter(1, "held", "hasty", "sound")
+}
+
 func TestOrphansGoAheadAfterAReorg(t *testing.T) {
 	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
 	before := l.tip
