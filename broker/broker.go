@@ -154,7 +154,7 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	for i, registered := range decoded.Services {
 		made := &service{Service: &decoded.Services[i], position: i}
 		if d := decoded.Deployment(registered.Contract); d.IsActive() {
-			made.handlers, made.deployment = b.moduleHandlers(d), d
+			made.handlers, made.deployment = b.moduleHandlers(d, s.versions.Rules), d
 		} else {
 			made.handlers = b.handlers(registered.Contract, s.versions)
 		}

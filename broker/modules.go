@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/abi"
@@ -20,11 +21,11 @@ import (
 // code only before it returns.
 type Modules interface {
 	// Stock begins to compile those that are new, and lets go of all others.
-	Stock(hashes []registry.Key, code func(at int) []byte)
+	Stock(programs []registry.Program, code func(at int) []byte)
 	// Await returns a module once it is compiled.
-	Await(hash registry.Key, code func() []byte) (abi.Module, error)
+	Await(program registry.Program, code func() []byte) (abi.Module, error)
 	// Peek is Await that does not wait. It returns two nils until then.
-	Peek(hash registry.Key) (abi.Module, error)
+	Peek(program registry.Program) (abi.Module, error)
 }
 
 func modulePartKey(contract string, m registry.Module, index int) []byte {
@@ -107,10 +108,13 @@ func (b *Broker) loadModules(state kv.Reader, r *registry.Registry, height uint6
 		return nil
 	}
 	defer kv.Catch(&err)
-	var hashes []registry.Key
+	var programs []registry.Program
 	var codes []func() []byte
+	// A planned upgrade finds its programs compiled.
+	rules, planned := r.At(height).Rules, r.At(math.MaxUint64).Rules
 	want := func(contract string, m registry.Module) {
-		hashes, codes = append(hashes, m.Hash), append(codes, func() []byte { return moduleCode(state, contract, m) })
+		code := func() []byte { return moduleCode(state, contract, m) }
+		programs, codes = append(programs, m.Under(rules), m.Under(planned)), append(codes, code, code)
 	}
 	for _, d := range r.Deployments {
 		if d.IsActive() {
@@ -120,10 +124,10 @@ func (b *Broker) loadModules(state kv.Reader, r *registry.Registry, height uint6
 			want(d.Contract, d.Staged)
 		}
 	}
-	b.config.Modules.Stock(hashes, func(at int) []byte { return codes[at]() })
+	b.config.Modules.Stock(programs, func(at int) []byte { return codes[at]() })
 	for _, d := range r.Deployments {
 		if d := d.At(height); d.IsActive() {
-			if _, err := b.activeModule(state, &d); err != nil {
+			if _, err := b.activeModule(state, &d, rules); err != nil {
 				return fmt.Errorf("block %d of %s: %w", height, b.config.Ledger, err)
 			}
 		}
@@ -131,10 +135,10 @@ func (b *Broker) loadModules(state kv.Reader, r *registry.Registry, height uint6
 	return nil
 }
 
-func (b *Broker) activeModule(state kv.Reader, d *registry.Deployment) (module abi.Module, err error) {
+func (b *Broker) activeModule(state kv.Reader, d *registry.Deployment, rules uint32) (module abi.Module, err error) {
 	if b.config.Modules == nil {
 		err = errors.New("its engine has no WebAssembly")
-	} else if module, err = b.config.Modules.Await(d.Active.Hash, func() []byte {
+	} else if module, err = b.config.Modules.Await(d.Active.Under(rules), func() []byte {
 		return moduleCode(state, d.Contract, d.Active)
 	}); err == nil {
 		err = checkHandlers(module, d.Active)
@@ -153,9 +157,9 @@ func checkHandlers(module abi.Module, stated registry.Module) error {
 }
 
 // reportOn returns false while the module is not yet compiled.
-func (b *Broker) reportOn(m registry.Module) (_ registry.ModuleReport, finished bool) {
+func (b *Broker) reportOn(m registry.Module, rules uint32) (_ registry.ModuleReport, finished bool) {
 	report := registry.ModuleReport{Module: m}
-	module, err := b.config.Modules.Peek(m.Hash)
+	module, err := b.config.Modules.Peek(m.Under(rules))
 	if module != nil {
 		err = checkHandlers(module, m)
 	}
@@ -171,7 +175,7 @@ func (b *Broker) ModuleReports(r *registry.Registry) (reports []registry.ModuleR
 		if !d.Uploaded || b.config.Modules == nil {
 			continue
 		}
-		if report, finished := b.reportOn(d.Staged); finished {
+		if report, finished := b.reportOn(d.Staged, r.InForce().Rules); finished {
 			reports = append(reports, report)
 		}
 	}
@@ -183,7 +187,12 @@ func (b *Broker) mayActivate(m registry.Module) error {
 	if b.config.Modules == nil {
 		return nil
 	}
-	switch report, finished := b.reportOn(m); {
+	// The node has only the programs for its ledger's rules.
+	report, finished := b.reportOn(m, NewestRules)
+	if !finished {
+		report, finished = b.reportOn(m, OldestRules)
+	}
+	switch {
 	case !finished:
 		return errors.New("this node has not compiled that module")
 	case report.Refusal != "":
@@ -193,23 +202,25 @@ func (b *Broker) mayActivate(m registry.Module) error {
 }
 
 // moduleHandlers returns a deployment's active module as a contract.
-func (b *Broker) moduleHandlers(d *registry.Deployment) contract.Contract {
+func (b *Broker) moduleHandlers(d *registry.Deployment, rules uint32) contract.Contract {
 	return abi.Contract(d.Active.Handlers, func(run abi.Run) abi.Result {
 		h, inBlock := run.State.(*handlerContext)
 		if !inBlock {
 			query := run.State.(*appReader)
-			return b.runModule(query.view.reader, &query.inBroker, d, run)
+			return b.runModule(query.view.reader, &query.inBroker, d, rules, run)
 		}
-		result := b.runModule(h.block.reader, &h.inBroker, d, run)
+		result := b.runModule(h.block.reader, &h.inBroker, d, rules, run)
 		h.block.burn(Work{h.service, !h.queued}, d.Limits, &result)
 		return result
 	})
 }
 
 // runModule stops the block or the query at a failure of the node's own, which must never pass for the handler's.
-func (b *Broker) runModule(state kv.Reader, inBroker *bool, d *registry.Deployment, run abi.Run) abi.Result {
+func (b *Broker) runModule(
+	state kv.Reader, inBroker *bool, d *registry.Deployment, rules uint32, run abi.Run,
+) abi.Result {
 	*inBroker = true
-	module, err := b.activeModule(state, d)
+	module, err := b.activeModule(state, d, rules)
 	if err != nil {
 		panic(kv.Failure{Err: err})
 	}

@@ -59,7 +59,7 @@ func withProbes(t *testing.T) *fixture {
 	}
 	f.everyone(1)
 	module := f.a.View().Registry().Deployment("app").Active
-	_, err := compiled.Await(module.Hash, func() []byte { return moduletest.Probe(t) })
+	_, err := compiled.Await(module.Under(broker.NewestRules), func() []byte { return moduletest.Probe(t) })
 	f.equal(err, nil)
 	return f
 }
@@ -325,7 +325,7 @@ type brokenModules struct{ broker.Modules }
 
 var errEngine = errors.New("the engine is broken")
 
-func (brokenModules) Await(registry.Key, func() []byte) (abi.Module, error) {
+func (brokenModules) Await(registry.Program, func() []byte) (abi.Module, error) {
 	return brokenModules{}, nil
 }
 func (brokenModules) Handlers() abi.Set                           { return probeHandlers }
@@ -345,4 +345,22 @@ func TestM4ANodesOwnFailureStopsItsBlockAndIsNoVerdict(t *testing.T) {
 		}()
 		f.equal(errors.Is(err, errEngine), true)
 	}
+}
+
+func TestR17AModuleKeepsTheCompilersFaultsUntilRules8(t *testing.T) {
+	f := &fixture{T: t}
+	services := map[string]contract.Contract{"app": {}}
+	both := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services, Rules: 7})
+	f.a, f.b = both[0], both[1]
+	module := f.upload(f.b, moduletest.Text(t, moduletest.Misread), 1<<abi.Execute)
+	f.admin(f.b, moduleChange(registry.ModuleChange{Activate: &module}))
+	answer := func() string {
+		f.a.Do(f.calls(0, "")...)
+		f.roundTrip()
+		return string(f.a.Outcomes()[len(f.a.Outcomes())-1].Result)
+	}
+	f.equal(answer(), "wrong") // So says 0.7.0, on amd64 and on arm64.
+	f.admin(f.b, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: registry.GuardedRules}}})
+	f.equal(answer(), "right")
 }

@@ -74,20 +74,35 @@ func TestM2AnotherProcessorAgrees(t *testing.T) {
 	}
 	dir := t.TempDir()
 	command(t, []string{"GOARCH=" + other, "CGO_ENABLED=0"}, "go", "test", "-c", "-o", dir, ".", "./meter")
-	t.Run("generated", func(t *testing.T) {
-		t.Parallel()
-		const name = "TestAMeteredModuleDoesWhatItDidBefore"
-		out := command(t, nil, emulator, filepath.Join(dir, "meter.test"), "-test.v", "-test.run", name)
-		if !strings.Contains(out, "--- PASS: "+name+" ") {
-			t.Errorf("it did not run:\n%s", out)
-		}
-	})
+	// passes runs a test of a binary there. The emulator's own arguments come first.
+	passes := func(name string, module func(testing.TB) []byte, emulator string, args ...string) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var env []string
+			if module != nil {
+				env = []string{moduleVariable + "=" + moduletest.File(t, module(t))}
+			}
+			if out := command(t, env, emulator, append(args, "-test.v", "-test.run", name)...); !strings.Contains(out,
+				"--- PASS: "+name+" ") {
+				t.Errorf("it did not run:\n%s", out)
+			}
+		})
+	}
+	meterTests, wasmTests := filepath.Join(dir, "meter.test"), filepath.Join(dir, "wasm.test")
+	passes("TestAMeteredModuleDoesWhatItDidBefore", nil, emulator, meterTests)
+	passes("TestM2TheCompilerComputesCrowdedModulesRightly", nil, emulator, meterTests, "-crowds", "150")
+	passes("TestM2TheCompilersKnownFaultsAreAvoided", nil, emulator, wasmTests)
+	passes("TestM2TheCompilerComputesRustRightly", randomRust, emulator, wasmTests)
+	passes("TestM2TheCompilerComputesGoRightly", workout, emulator, wasmTests, "-rounds", "4")
+	if other == "arm64" { // The compiler has other code for an amd64 with no LZCNT or BMI1, as some virtual ones are.
+		passes("TestM2TheCompilersKnownFaultsAreAvoided", nil, need.Program(t, "qemu-x86_64"), "-cpu", "Nehalem", os.Args[0])
+	}
 	for name, build := range map[string]func(testing.TB) []byte{"Go": moduletest.Probe, "Rust": moduletest.Rust} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			code := build(t)
 			theirs := command(t, []string{moduleVariable + "=" + moduletest.File(t, code)}, emulator,
-				filepath.Join(dir, "wasm.test"), "-test.run", "TestM2AnotherProcessorAgrees")
+				wasmTests, "-test.run", "TestM2AnotherProcessorAgrees")
 			for _, line := range transcript(t, load(t, code, wasm.Options{})) {
 				if !strings.Contains(theirs, line+"\n") {
 					t.Fatalf("this processor gave\n%s, and %s gave\n%s", line, other, theirs)

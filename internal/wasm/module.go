@@ -28,8 +28,10 @@ const (
 	features = api.CoreFeaturesV2 &^ api.CoreFeatureSIMD
 )
 
-// Options say how to run a module. None of them changes a result.
+// Options say how to run a module.
 type Options struct {
+	// Unmended is registry.Program's. No other option changes a result.
+	Unmended bool
 	// CacheDir, if set, keeps the compiled code for the next process.
 	CacheDir string
 	// Interpreter is 10 to 50 times slower than the compiler. It is for tests that compare the two: wazero chooses it
@@ -55,8 +57,11 @@ func Load(code []byte, options Options) (_ *Module, err error) {
 	if len(code) > registry.MostModuleBytes {
 		return nil, fmt.Errorf("it is over the limit of %d MiB", registry.MostModuleBytes>>20)
 	}
-	m := new(Module)
-	if m.metered, err = meter.Instrument(code); err != nil {
+	m, instrument := new(Module), meter.Instrument
+	if options.Unmended {
+		instrument = meter.InstrumentUnmended
+	}
+	if m.metered, err = instrument(code); err != nil {
 		return nil, err
 	}
 	if least := uint32(registry.LeastMemoryMiB * pagesPerMiB); m.metered.Pages > least {

@@ -27,14 +27,14 @@ type Shelf struct {
 	logger *slog.Logger
 
 	mu   sync.Mutex
-	held map[registry.Key]*loading
+	held map[registry.Program]*loading
 }
 
 // NewShelf keeps compiled code in a node's data directory, unless that is "". The logger may be nil.
 func NewShelf(dataDir string, logger *slog.Logger) *Shelf {
-	s := &Shelf{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), held: map[registry.Key]*loading{}}
+	s := &Shelf{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), held: map[registry.Program]*loading{}}
 	if dataDir != "" {
-		s.dir = filepath.Join(dataDir, "modules")
+		s.dir = filepath.Join(dataDir, NativeDir)
 	}
 	return s
 }
@@ -49,36 +49,36 @@ type loading struct {
 // loadings lets a process's shelves share a module, since a node makes several brokers in its life.
 var loadings = struct {
 	sync.Mutex
-	byHash map[registry.Key]weak.Pointer[loading]
-}{byHash: map[registry.Key]weak.Pointer[loading]{}}
+	byProgram map[registry.Program]weak.Pointer[loading]
+}{byProgram: map[registry.Program]weak.Pointer[loading]{}}
 
 // Stock implements broker.Modules.
-func (s *Shelf) Stock(hashes []registry.Key, code func(at int) []byte) {
-	for at, hash := range hashes {
-		s.hold(hash, func() []byte { return code(at) })
+func (s *Shelf) Stock(programs []registry.Program, code func(at int) []byte) {
+	for at, program := range programs {
+		s.hold(program, func() []byte { return code(at) })
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.held, func(hash registry.Key, l *loading) bool {
-		if slices.Contains(hashes, hash) {
+	maps.DeleteFunc(s.held, func(program registry.Program, l *loading) bool {
+		if slices.Contains(programs, program) {
 			return false
 		}
 		time.AfterFunc(linger, func() { runtime.KeepAlive(l) })
-		s.forgetCode(hash)
+		s.forgetCode(program)
 		return true
 	})
 }
 
 // Await implements broker.Modules.
-func (s *Shelf) Await(hash registry.Key, code func() []byte) (abi.Module, error) {
-	l := s.hold(hash, code)
+func (s *Shelf) Await(program registry.Program, code func() []byte) (abi.Module, error) {
+	l := s.hold(program, code)
 	<-l.done
 	return l.module, l.err
 }
 
 // Peek implements broker.Modules.
-func (s *Shelf) Peek(hash registry.Key) (abi.Module, error) {
-	if l := s.find(hash); l != nil {
+func (s *Shelf) Peek(program registry.Program) (abi.Module, error) {
+	if l := s.find(program); l != nil {
 		select {
 		case <-l.done:
 			return l.module, l.err
@@ -88,68 +88,75 @@ func (s *Shelf) Peek(hash registry.Key) (abi.Module, error) {
 	return nil, nil
 }
 
-func (s *Shelf) find(hash registry.Key) *loading {
+func (s *Shelf) find(program registry.Program) *loading {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.held[hash]
+	return s.held[program]
 }
 
-func (s *Shelf) hold(hash registry.Key, code func() []byte) *loading {
-	if l := s.find(hash); l != nil {
+func (s *Shelf) hold(program registry.Program, code func() []byte) *loading {
+	if l := s.find(program); l != nil {
 		return l
 	}
-	l := s.share(hash, code())
+	l := s.share(program, code())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held[hash] = l
+	s.held[program] = l
 	return l
 }
 
-func (s *Shelf) share(hash registry.Key, code []byte) *loading {
+func (s *Shelf) share(program registry.Program, code []byte) *loading {
 	l := &loading{done: make(chan struct{})}
-	if sha256.Sum256(code) != hash {
+	if sha256.Sum256(code) != program.Hash {
 		l.err = errors.New("this node's copy of it is damaged")
 		close(l.done)
 		return l
 	}
 	loadings.Lock()
 	defer loadings.Unlock()
-	if shared := loadings.byHash[hash].Value(); shared != nil {
+	if shared := loadings.byProgram[program].Value(); shared != nil {
 		return shared
 	}
-	maps.DeleteFunc(loadings.byHash, func(_ registry.Key, p weak.Pointer[loading]) bool { return p.Value() == nil })
-	loadings.byHash[hash] = weak.Make(l)
+	maps.DeleteFunc(loadings.byProgram, func(_ registry.Program, p weak.Pointer[loading]) bool { return p.Value() == nil })
+	loadings.byProgram[program] = weak.Make(l)
 	go func() {
 		defer close(l.done)
-		l.module, l.err = s.load(hash, code)
+		l.module, l.err = s.load(program, code)
 	}()
 	return l
 }
 
-func (s *Shelf) load(hash registry.Key, code []byte) (abi.Module, error) {
-	began := time.Now()
-	module, err := Load(code, Options{CacheDir: s.codeDir(hash)})
-	if err != nil && s.dir != "" { // A full disk or a damaged file is no reason to refuse a module.
-		s.forgetCode(hash)
-		module, err = Load(code, Options{})
+func (s *Shelf) load(program registry.Program, code []byte) (abi.Module, error) {
+	began, options := time.Now(), Options{Unmended: program.Unmended}
+	var module *Module
+	var err error
+	if s.dir != "" {
+		module, err = loadKept(code, options, s.codeDir(program))
+	}
+	if module == nil { // A full disk is no reason to refuse a module.
+		s.forgetCode(program)
+		module, err = Load(code, options)
 	}
 	if err != nil {
-		s.logger.Error("this node cannot run a module", "module", hash, "error", err)
+		s.logger.Error("this node cannot run a module", "module", program.Hash, "error", err)
 		return nil, err
 	}
-	s.logger.Info("a module is ready", "module", hash, "took", time.Since(began))
+	s.logger.Info("a module is ready", "module", program.Hash, "took", time.Since(began))
 	return module, nil
 }
 
-func (s *Shelf) codeDir(hash registry.Key) string {
-	if s.dir == "" {
+func (s *Shelf) codeDir(program registry.Program) string {
+	switch {
+	case s.dir == "":
 		return ""
+	case program.Unmended:
+		return filepath.Join(s.dir, program.Hash.String())
 	}
-	return filepath.Join(s.dir, hash.String())
+	return filepath.Join(s.dir, program.Hash.String()+"-mended")
 }
 
-func (s *Shelf) forgetCode(hash registry.Key) {
-	if err := os.RemoveAll(s.codeDir(hash)); err != nil {
+func (s *Shelf) forgetCode(program registry.Program) {
+	if err := os.RemoveAll(s.codeDir(program)); err != nil {
 		s.logger.Warn("cannot delete a module's compiled code", "error", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wasm"
 )
 
 // A restore works inside a node's data directory, which may be a mount point.
@@ -43,6 +44,9 @@ func stage(dir, from string) error {
 		return err
 	}
 	return errors.Join(eachDatum(from, func(name string) error {
+		if name == wasm.NativeDir {
+			return nil
+		}
 		return copyTree(filepath.Join(incoming, name), filepath.Join(from, name))
 	}), identity.SyncDir(incoming))
 }

@@ -41,15 +41,40 @@ func Probe(t testing.TB) []byte {
 // Rust builds examples/rust.
 func Rust(t testing.TB) []byte {
 	t.Helper()
-	const target = "wasm32-unknown-unknown"
-	library := output(t, need.Program(t, "rustc"), "--print", "target-libdir", "--target", target)
-	_, err := os.Stat(library)
-	need.Tool(t, err == nil, "this needs Rust's target "+target+", as .ci/run installs it")
+	target := rustTarget(t)
 	root, dir := filepath.Dir(output(t, "go", "env", "GOMOD")), t.TempDir()
 	output(t, need.Program(t, "cargo"), "build", "--quiet", "--offline", "--release", "--target", target,
 		"--target-dir", dir, "--manifest-path", filepath.Join(root, "examples/rust/Cargo.toml"))
 	return read(t, filepath.Join(dir, target, "release/titles.wasm"))
 }
+
+// RustSource builds a crate of one file.
+func RustSource(t testing.TB, source string) []byte {
+	t.Helper()
+	path := File(t, []byte(source))
+	output(t, "rustc", "--target", rustTarget(t), "--crate-type", "cdylib", "--edition", "2021", "-O",
+		"-C", "strip=debuginfo", "-o", path+".out", path)
+	return read(t, path+".out")
+}
+
+func rustTarget(t testing.TB) string {
+	t.Helper()
+	const target = "wasm32-unknown-unknown"
+	library := output(t, need.Program(t, "rustc"), "--print", "target-libdir", "--target", target)
+	_, err := os.Stat(library)
+	need.Tool(t, err == nil, "this needs Rust's target "+target+", as .ci/run installs it")
+	return target
+}
+
+// Misread is the text of a module whose Execute answers "right". As wazero 1.12 compiles it, it answers "wrong".
+const Misread = `(module (import "ferry" "output" (func $output (param i32 i32)))
+  (memory 1) (data (i32.const 0) "rightwrong")
+  (func (export "ferry_start") (result i32) (i32.const 2))
+  (func (export "ferry_run") (param i32 i32) (result i32)
+    (if (i32.lt_s (i32.const 0) (i32.and (i32.load (i32.const 0)) (i32.const 255)))
+      (then (call $output (i32.const 0) (i32.const 5)))
+      (else (call $output (i32.const 5) (i32.const 5))))
+    (i32.const 0)))`
 
 func output(t testing.TB, program string, args ...string) string {
 	t.Helper()

@@ -60,9 +60,9 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 		case op == opF64Const:
 			r.take(8)
 		case op == opGlobalGet || op == opGlobalSet:
-			in.index = r.index(m.globals, "global")
+			in.index = r.index(len(m.globals), "global")
 		case op == opBlock || op == opLoop || op == opIf:
-			in.carried = m.readBlockType(r)
+			in.carried = uint8(len(m.readBlockType(r).parameters))
 			if labels++; labels > mostNesting {
 				r.fail("its blocks are nested over %d deep", mostNesting)
 			}
@@ -78,7 +78,7 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 		case op == opReturn:
 			in.index = uint32(labels - 1)
 		case op == opCall:
-			r.index(len(m.functions), "function")
+			in.index = r.index(len(m.functions), "function")
 		case op == opCallIndirect:
 			in.index = r.index(len(m.types), "type")
 			r.index(1, "table")
@@ -98,20 +98,20 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 	return into
 }
 
-func (m *module) readBlockType(r *reader) (parameters uint8) {
+func (m *module) readBlockType(r *reader) (s signature) {
 	switch {
 	case len(r.rest) > 0 && r.rest[0] == typeEmpty:
 		r.byte()
 	case len(r.rest) > 0 && r.rest[0]&0xc0 == typeEmpty:
-		r.valueType()
+		s.results = []byte{r.valueType()}
 	default:
 		if kind := r.signed(33); kind < 0 || kind >= int64(len(m.types)) {
 			r.fail("there is no type %d", kind)
 		} else {
-			parameters = uint8(len(m.types[kind].parameters))
+			s = m.types[kind]
 		}
 	}
-	return parameters
+	return s
 }
 
 func readPrefixed(r *reader) uint32 {

@@ -11,9 +11,11 @@ const (
 	localI32
 	localF32
 	localF64
+	// localDividend is only in a function with detours.
+	localDividend
 )
 
-var ownLocals = []byte{2, typeI64, 2, typeI32, 1, typeF32, 1, typeF64}
+var ownLocals = []byte{2, typeI64, 2, typeI32, 1, typeF32, 1, typeF64, 1, typeI64}
 
 // storedIn has the local for the value of each kind of store.
 var storedIn = [...]uint32{localI32, localI64, localF32, localF64, localI32, localI32, localI64, localI64, localI64}
@@ -31,13 +33,16 @@ type writer struct {
 // function returns a rewritten body, which is valid until the next.
 func (m *module) function(r *reader, s signature) code {
 	w := &m.writer
-	groups, locals := r.upTo(mostLocals, "groups of locals"), uint32(len(s.parameters))
-	w.module, w.out = m, w.out[:0].u32(groups+uint32(len(ownLocals)/2))
-	for range groups {
-		count := r.upTo(mostLocals-locals, "more locals")
-		locals, w.out = locals+count, w.out.u32(count).op(r.valueType())
+	groups, locals, own := r.upTo(mostLocals, "groups of locals"), slices.Clone(s.parameters), ownLocals
+	if m.unmended {
+		own = own[:len(own)-2]
 	}
-	w.first, w.instructions = locals, m.decode(r, int(locals), w.instructions[:0])
+	w.module, w.out = m, w.out[:0].u32(groups+uint32(len(own)/2))
+	for range groups {
+		count, kind := r.upTo(mostLocals-uint32(len(locals)), "more locals"), r.valueType()
+		locals, w.out = append(locals, slices.Repeat([]byte{kind}, int(count))...), w.out.u32(count).op(kind)
+	}
+	w.first, w.instructions = uint32(len(locals)), m.decode(r, len(locals), w.instructions[:0])
 	if *r.err != nil {
 		return w.out
 	}
@@ -46,8 +51,9 @@ func (m *module) function(r *reader, s signature) code {
 			w.shape.variables, w.shape.joins, mostCopies)
 	} else {
 		m.copies += w.shape.copies()
+		m.typeSelects(w.instructions, locals)
 		thread(w.instructions)
-		w.out = w.out.op(ownLocals...)
+		w.out = w.out.op(own...)
 		w.body(s)
 	}
 	return w.out
@@ -94,6 +100,7 @@ func (w *writer) refuelIfNegative() {
 
 func (w *writer) instruction(in instruction) {
 	switch {
+	case !w.unmended && w.detour(in):
 	case in.calls():
 		w.call(in)
 	case in.isLoad():

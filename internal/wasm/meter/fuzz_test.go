@@ -110,7 +110,7 @@ func onEachEngine(t *testing.T, metered Metered) (first ending, err error) {
 }
 
 // compare reports how a generated module's run has ended.
-func compare(t *testing.T, seed uint64) ending {
+func compare(t *testing.T, generate func(seed uint64, plainNaNs bool) []byte, seed uint64) ending {
 	t.Helper()
 	defer func() {
 		if t.Failed() {
@@ -140,7 +140,7 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 	t.Parallel()
 	endings, fuel := map[string]int{}, crc32.NewIEEE()
 	for seed := range uint64(400) {
-		got := compare(t, seed)
+		got := compare(t, generate, seed)
 		fmt.Fprintln(fuel, got.fuel, got.depth, got.marks)
 		switch {
 		case got.depth < 0:
@@ -164,7 +164,7 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 
 func FuzzValidModules(f *testing.F) {
 	f.Add(uint64(1000))
-	f.Fuzz(func(t *testing.T, seed uint64) { compare(t, seed) })
+	f.Fuzz(func(t *testing.T, seed uint64) { compare(t, generate, seed) })
 }
 
 // Whatever passes the instrumenter and the engine must end, mark its writes, and be the same on both engines.

@@ -61,17 +61,21 @@ func generate(seed uint64, plainNaNs bool) []byte {
 		g.constant(kind)
 		globals = globals.op(kind, 1).op(g.out...).op(opEnd)
 	}
-	const f32Ne, f64Ne = 0x5c, 0x62
-	bodies = bodies.sized(noLocals().get(0).get(0).op(f32Ne, opIf, typeF32).i32(0x7fc00000).op(0xbe, opElse).get(0).
-		op(opEnd, opEnd))
-	bodies = bodies.sized(noLocals().get(0).get(0).op(f64Ne, opIf, typeF64).i64(0x7ff8<<48).op(0xbf, opElse).get(0).
-		op(opEnd, opEnd))
+	bodies = bodies.op(plainNaNFunctions()...)
 	return code(header).op(sectionType).sized(types).op(sectionFunction).sized(functions.op(1, 2)).
 		op(sectionTable).sized(code{1, typeFuncref, 0, generatedFunctions + 1}).
 		op(sectionMemory).sized(code{1, 1, generatedPages, generatedPages}).op(sectionGlobal).sized(globals).
 		op(sectionExport).sized(code{1}.sized([]byte("main")).op(0, 0)).op(sectionElement).sized(elements).
 		op(sectionCode).sized(bodies).
 		op(sectionData).sized(code{1, 0}.i32(1000).op(opEnd).sized([]byte("\xff\xff\xa0\xff\x01\x00\xf4\x7f data")))
+}
+
+// plainNaNFunctions has the bodies of the functions that give one NaN for any, for f32 and f64.
+func plainNaNFunctions() code {
+	const f32Ne, f64Ne = 0x5c, 0x62
+	return code{}.
+		sized(noLocals().get(0).get(0).op(f32Ne, opIf, typeF32).i32(0x7fc00000).op(0xbe, opElse).get(0).op(opEnd, opEnd)).
+		sized(noLocals().get(0).get(0).op(f64Ne, opIf, typeF64).i64(0x7ff8<<48).op(0xbf, opElse).get(0).op(opEnd, opEnd))
 }
 
 func (g *generator) function() code {
@@ -108,7 +112,7 @@ func (g *generator) constant(kind byte) {
 
 // address is mostly within the memory.
 func (g *generator) address() {
-	const i32And, i32WrapI64 = 0x71, 0xa7
+	const i32WrapI64 = 0xa7
 	switch g.random.IntN(40) {
 	case 0:
 		g.out = g.out.i32(pick[int32](g, -1, -Shift, generatedPages*PageBytes, generatedPages*PageBytes-4))
@@ -118,7 +122,7 @@ func (g *generator) address() {
 		g.out = g.out.get(g.local(typeI32))
 	default:
 		g.expression(typeI32)
-		if g.out = g.out.i32(PageBytes - 1).op(i32And); g.one(3) {
+		if g.out = g.out.i32(PageBytes - 1).op(opI32And); g.one(3) {
 			g.out = g.out.tee(g.local(typeI32))
 		}
 	}

@@ -119,7 +119,10 @@ type module struct {
 	// functions has the type of each, and begins with so many imports.
 	functions []uint32
 	imports   int
-	globals   int
+	// globals has the type of each of the guest's.
+	globals []byte
+	// unmended leaves out the detours.
+	unmended bool
 	// copies adds up those of the functions' shapes.
 	copies int64
 	// exports are those that the instrumenter adds for Mutable.
@@ -128,13 +131,19 @@ type module struct {
 }
 
 // Instrument rewrites a module, or says why it is malformed or unsupported.
-func Instrument(original []byte) (Metered, error) {
+func Instrument(original []byte) (Metered, error) { return instrument(original, false) }
+
+// InstrumentUnmended is Instrument for rules 7, with no detour around the compiler's faults. Validators of 0.7.0 compile
+// these very bytes, and only the same bytes meet the same faults.
+func InstrumentUnmended(original []byte) (Metered, error) { return instrument(original, true) }
+
+func instrument(original []byte, unmended bool) (Metered, error) {
 	if !bytes.HasPrefix(original, []byte(header)) {
 		return Metered{}, errors.New("it is not a WebAssembly module of version 1")
 	}
 	var err error
 	sections := split(&reader{original[len(header):], &err})
-	m := &module{Metered: Metered{Code: []byte(header)}}
+	m := &module{Metered: Metered{Code: []byte(header)}, unmended: unmended}
 	for _, id := range sectionOrder {
 		content, present := sections[id]
 		if !present {
@@ -296,12 +305,12 @@ func (m *module) readGlobals(r *reader) code {
 	out := code{}.u32(count + uint32(len(ownGlobals))).op(r.rest...)
 	for i := range count {
 		kind, mutable := r.valueType(), r.byte() != 0
+		m.globals = append(m.globals, kind)
 		if readConstant(r, kind); mutable {
 			name := fmt.Sprint(ownPrefix, i)
 			m.Mutable, m.exports = append(m.Mutable, name), m.exports.exportGlobal(name, i)
 		}
 	}
-	m.globals = int(count)
 	for i, name := range ownGlobals {
 		if m.exports = m.exports.exportGlobal(name, m.own(i)); i < globalPages {
 			out = out.op(typeI64, 1).i64(0).op(opEnd)
@@ -317,7 +326,7 @@ func (c code) exportGlobal(name string, index uint32) code {
 }
 
 // own is the index of one of ownGlobals.
-func (m *module) own(global int) uint32 { return uint32(m.globals + global) }
+func (m *module) own(global int) uint32 { return uint32(len(m.globals) + global) }
 
 // readExports keeps only the functions.
 func (m *module) readExports(r *reader) code {

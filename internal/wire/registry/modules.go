@@ -47,6 +47,16 @@ func (m Module) Part(index int) (from, to int) {
 	return index * ModulePartBytes, min((index+1)*ModulePartBytes, m.Bytes)
 }
 
+// A Program is a module as nodes compile it for the blocks under some rules.
+type Program struct {
+	Hash Key
+	// Unmended keeps the faults of the compiler, which the blocks and the validators of 0.7.0 have.
+	Unmended bool
+}
+
+// Under returns its program for those rules.
+func (m Module) Under(rules uint32) Program { return Program{m.Hash, rules < GuardedRules} }
+
 // ModuleLimits are a contract's. Each that is zero has its default.
 type ModuleLimits struct {
 	// Fuel and MemoryMiB bound one run. BlockFuel bounds what one block gives to the apps' requests of one service, and
