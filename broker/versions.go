@@ -9,7 +9,6 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // This build runs the rules from OldestRules to NewestRules. Whatever changes the writes, events or
@@ -67,30 +66,6 @@ func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
 		return fmt.Errorf("block %d of %s needs %v, which this program lacks: install a build whose `ferry version` "+
 			"lists that, and start it on the same data",
 			height, b.config.Ledger, lacking)
-	}
-	return nil
-}
-
-// MayAccept refuses a transaction that asks for versions or a verifier which this program lacks. It is for admission
-// and for votes, which keep such a change out of blocks until a quorum can run it. Execution must not depend on it.
-func (b *Broker) MayAccept(tx *txn.Tx) error {
-	for _, body := range tx.AdminChanges() {
-		var err error
-		switch change, _, _ := registry.DecodeChange(body); {
-		case change.Upgrade != nil:
-			if lacking := b.build.Lacks(change.Upgrade.Versions); !lacking.Empty() {
-				err = fmt.Errorf("this node lacks %.200v", lacking)
-			}
-		case change.Module != nil && change.Module.Activate != nil:
-			err = b.mayActivate(*change.Module.Activate)
-		case change.SetPeer != nil:
-			err = b.config.Verifier.CheckKind(change.SetPeer.Root.Kind)
-		case change.Trust != nil:
-			err = b.config.Verifier.CheckKind(change.Trust.Root.Kind)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }

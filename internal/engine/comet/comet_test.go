@@ -1,6 +1,7 @@
 package comet_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"os"
 	"slices"
@@ -54,7 +55,8 @@ func (c *cluster) submit(node int) { c.submitAs(c.gatewayKey(), node, c.nextCall
 func (c *cluster) submitAs(keyPath string, node int, op txn.Op) {
 	key := c.key(keyPath)
 	batch := txn.Batch{
-		Session: txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent)}}, Sequence: 1, Ops: []txn.Op{op},
+		Session:  txn.Session{Signer: identity.Public(key), ID: [16]byte{byte(c.sent), 15: sha256.Sum256(op.Body)[0]}},
+		Sequence: 1, Ops: []txn.Op{op},
 	}
 	raw := batch.Sign(txn.Target{Network: c.network.Name, Ledger: c.ledger.Name}, key)
 	c.firstAnswer(node)
@@ -234,7 +236,7 @@ func TestRotationWaitsForItsKeys(t *testing.T) {
 		rotated <- err
 	}()
 	c.until("the rotation is left out", func() bool {
-		return strings.Contains(c.log.String(), "leaving a rotation out")
+		return strings.Contains(c.log.String(), "of a rotation's")
 	})
 	if rotations := c.audit(0, c.save(0)); rotations != 0 {
 		t.Fatal("the ledger went to a key that nobody holds")

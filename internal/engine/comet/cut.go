@@ -16,6 +16,8 @@ type drafting struct {
 	// taken are its transactions. The mempool keeps them until a decided block has run them.
 	taken      map[*txn.Tx]bool
 	operations int
+	// batches are those with an admin's change, and contested those of them that a node may refuse.
+	batches, contested []*txn.Tx
 }
 
 func (b *ballot) newDrafting(stamp time.Time) *drafting {
@@ -86,6 +88,7 @@ func (b *ballot) cut() *content {
 	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
 	room := b.chain.pace.BlockSteps - int(min(b.chain.backlog, uint64(b.chain.pace.BlockSteps/2)))
 	more := b.fill(d, room, b.chain.pace.BlockBytes)
+	b.ventured = d.contested
 	return &content{d.extended(more, false), d.bodies}
 }
 
@@ -100,8 +103,8 @@ func (b *ballot) fill(d *drafting, operations, bytes int) (ids []hash) {
 		if position > spread {
 			return host.NoRoom
 		}
-		if err := b.checkRotations(tx); err != nil {
-			b.cfg.Logger.Warn("leaving a rotation out of this block", "reason", err)
+		if err := b.takeChanges(d, tx); err != nil {
+			b.cfg.Logger.Warn("leaving an admin's change out of this block", "reason", err)
 			return host.Failed
 		}
 		ids, d.bodies, d.taken[tx] = append(ids, id), append(d.bodies, tx.Raw), true

@@ -118,12 +118,7 @@ func (b *ballot) objection(c *content, batches []*txn.Tx) error {
 		}
 		return nil
 	}
-	for _, tx := range batches {
-		if err := b.chain.executor.broker.MayAccept(tx); err != nil {
-			return err
-		}
-	}
-	return b.checkRotations(batches...)
+	return b.refusal(batches)
 }
 
 // batchesOf returns a content's valid batches that have an admin's change. Any goroutine may call it.

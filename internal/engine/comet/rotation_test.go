@@ -27,7 +27,7 @@ func TestNoValidatorVotesForARotationToUnprovenKeys(t *testing.T) {
 	_, err := s.dial(s.layout.AdminKey("bank"), 3).Submit(s.ctx,
 		&ledgerv1.SubmitRequest{Transactions: [][]byte{rotation}})
 	s.check(err)
-	s.until("the rotation is left out", func() bool { return strings.Contains(s.log.String(), "leaving a rotation") })
+	s.until("the rotation is left out", func() bool { return strings.Contains(s.log.String(), "of a rotation's") })
 
 	turns := map[int64]bool{}
 	s.drop(func(p *comet.Packet) bool {
