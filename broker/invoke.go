@@ -3,6 +3,7 @@ package broker
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -16,10 +17,18 @@ func (s *state) isWithdrawn(service, key string) bool {
 	return s.keyed(new(idOf(service, key)), service, key).barred
 }
 
-// invokedHeight is that of the block in which an invocation succeeded under the key, or zero.
-func (s *state) invokedHeight(service, key string) uint64 {
+// invocation has, as its savedHeight, the block in which one succeeded under the key, or zero.
+func (s *state) invocation(service, key string) keyed {
 	keySpace := invocationsOf(service)
-	return s.keyed(new(idOf(keySpace, key)), keySpace, key).savedHeight
+	return s.keyed(new(idOf(keySpace, key)), keySpace, key)
+}
+
+// barOf gives the record for a key that a withdrawal has found neither used nor forgotten.
+func (b *Block) barOf(withdrawal *txn.Op, id *keyID) []byte {
+	if !id.dated() || b.settings.versions.Rules < registry.GuardedRules {
+		return barredKey
+	}
+	return datedBar(b.invocation(withdrawal.Service, withdrawal.Key).savedHeight)
 }
 
 // invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).

@@ -45,6 +45,10 @@ func (id *keyID) dated() bool { return id.bytes[0] == tagDatedKey }
 // barredKey is the record of a withdrawn key. No other is this short.
 var barredKey = []byte{0}
 
+// datedBar is that of a dated key from rules 8. It can outlast the record of the key's invocation, so it has the height
+// at which that succeeded, or zero. It begins as a call's would, with no place.
+func datedBar(invokedHeight uint64) []byte { return codec.AppendUints(nil, 0, 0, invokedHeight) }
+
 // shortDigest is enough of a content digest to tell a resend from a conflict. Only the key's own
 // service chooses either content, so nobody gains by a collision.
 type shortDigest [8]byte
@@ -60,6 +64,8 @@ type keyed struct {
 	mark txn.AfterDigest
 
 	barred, forgotten bool
+	// tellsInvocation marks a datedBar, whose savedHeight is the invocation's.
+	tellsInvocation bool
 }
 
 func (k *keyed) saved() bool { return k.index > 0 }
@@ -74,7 +80,11 @@ func (s *state) keyed(id *keyID, service, key string) keyed {
 	case len(stored) > len(barredKey):
 		r := codec.NewReader(stored)
 		k := keyed{pairNumber: r.Uint(), index: r.Uint(), savedHeight: r.Uint()}
-		copy(k.digest[:], r.Take(uint64(len(k.digest))))
+		if k.saved() {
+			copy(k.digest[:], r.Take(uint64(len(k.digest))))
+		} else {
+			k.barred, k.tellsInvocation = true, true
+		}
 		if r.Len() > 0 {
 			copy(k.mark[:], r.Take(uint64(len(k.mark))))
 		}

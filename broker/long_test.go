@@ -262,3 +262,23 @@ func TestL6ATimerThatIsNotReadyWaitsUnlessItIsSkipped(t *testing.T) {
 	f.runs(f.a, "early:false@1")
 	f.equal(f.a.View().AlarmMs(), int64(0))
 }
+
+func TestL4APairIsOpenUntilItsLongCallsHaveTheirOutcomes(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	firstOpen := func() (indices []uint64) {
+		open, _ := f.a.View().Unsettled("app", 0)
+		for _, pair := range open {
+			indices = append(indices, pair.FirstPending)
+		}
+		return indices
+	}
+	f.a.Do(f.long(3)...)
+	f.roundTrip()
+	f.failing = true
+	f.b.Do(f.invocation("end 3"), f.invocation("end 1"), f.invocation("end 2"))
+	f.roundTrip()
+	f.equal(firstOpen(), []uint64{1})
+	f.failing = false
+	f.pass(time.Minute)
+	f.equal(firstOpen(), []uint64(nil))
+}

@@ -1,6 +1,10 @@
 package broker
 
-import ferryv1 "tidewater.example/ferry/api/ferry/v1"
+import (
+	"cmp"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
 
 // Unsettled lists the pairs on which a service has calls with no outcome yet. It takes and returns a position as
 // OpenPairs does, and sees the same pairs.
@@ -10,7 +14,14 @@ func (v *View) Unsettled(service string, after uint64) (open []*ferryv1.PairStat
 		if _, _, name := readPairID(id); name.From != service {
 			continue
 		}
-		s := v.pairStatus(v.pairByID(id))
+		p := v.pairByID(id)
+		s := v.pairStatus(p)
+		// A long call that has ended is pending no longer, but has no outcome until its handler has run.
+		twin := v.lateTwin(p)
+		for place := twin.done + 1; place <= twin.received; place++ {
+			index := indexIn(new(v.inbox(twin, place)))
+			s.FirstPending = min(index, cmp.Or(s.FirstPending, index))
+		}
 		if s.Callback < s.Outbound || s.FirstPending > 0 {
 			open = append(open, &ferryv1.PairStatus{
 				Pair: s.Pair, Source: true, Outbound: s.Outbound, Callback: s.Callback, FirstPending: s.FirstPending,

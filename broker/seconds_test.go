@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -92,4 +95,30 @@ func TestR7KeysFromBeforeALiftOutliveThoseThatShareTheirSecond(t *testing.T) {
 	f.pass(2 * time.Hour)
 	f.equal(ofDatedKeys(f.a.Blocks[len(f.a.Blocks)-1].Written), 2)
 	f.codes(f.a.Do(open, beside, grouped[0]), event.Known, event.Forgotten, event.Forgotten)
+}
+
+// The open call keeps the second from going as one, so the invocation's record goes before the bar.
+func TestL5AWithdrawalNeverDeniesAnInvocationThatItHasForgotten(t *testing.T) {
+	for _, rules := range []uint32{7, broker.NewestRules} {
+		f := &fixture{T: t}
+		services := map[string]contract.Contract{
+			"app": {Invoke: func(contract.Context, contract.Invocation) error { return nil }},
+		}
+		both := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services, Rules: rules},
+			brokertest.Spec{Name: "b"})
+		f.a, f.b = both[0], both[1]
+		paid, unpaid := withKind(txn.Invoke, f.dated(0, "")), withKind(txn.Withdraw, f.dated(0, ""))
+		f.codes(f.a.Do(f.dated(0, "open"), paid), event.Saved, event.Done)
+		height := f.a.Env.Height
+		f.pass(30 * time.Minute)
+		f.codes(f.a.Do(withKind(txn.Withdraw, paid), unpaid), event.Done, event.Done)
+		f.pass(45 * time.Minute)
+		stage := ferryv1.Stage_STAGE_WITHDRAWN
+		if rules == 7 {
+			stage, height = ferryv1.Stage_STAGE_FORGOTTEN, 0
+		}
+		ofPaid, ofUnpaid := f.a.Lookup("app", paid.Key), f.a.Lookup("app", unpaid.Key)
+		f.equal([]any{ofPaid.Stage, ofPaid.InvokedHeight, ofUnpaid.Stage, ofUnpaid.InvokedHeight},
+			[]any{stage, height, stage, uint64(0)})
+	}
 }

@@ -331,7 +331,8 @@ func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
 		return event.Result{Code: event.Done}
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
-	b.store.Set(b.keys.whole(id.bytes[:]), barredKey)
+	bar := b.barOf(op, id)
+	b.store.Set(b.keys.whole(id.bytes[:]), bar)
 	b.noteKey(id)
 	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.
 	if id.dated() && !b.postdated(id) {

@@ -47,13 +47,16 @@ func (v *View) pairName(p *pair) *ferryv1.Pair {
 // A settled call's status, here and from LookupIndex, may have no verdict and little beside its place and
 // its block. Package recall completes that, and searches for the call of a forgotten key.
 func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
-	switch known := v.keyed(new(idOf(service, key)), service, key); {
+	known := v.keyed(new(idOf(service, key)), service, key)
+	if known.barred && !known.tellsInvocation {
+		invoked := v.invocation(service, key)
+		known.savedHeight, known.forgotten = invoked.savedHeight, invoked.forgotten
+	}
+	switch {
 	case known.forgotten:
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_FORGOTTEN, Key: key}
 	case known.barred:
-		return &ferryv1.CallStatus{
-			Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key, InvokedHeight: v.invokedHeight(service, key),
-		}
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key, InvokedHeight: known.savedHeight}
 	case !known.saved():
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
 	default:

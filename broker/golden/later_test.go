@@ -26,6 +26,7 @@ var storiesSince = map[uint32]map[string]story{
 		"documents": {play: documents}, "kept pairs": {play: keptPairs},
 	},
 	8: {
+		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
 	},
 }

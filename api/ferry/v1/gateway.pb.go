@@ -2596,7 +2596,8 @@ func (x *ListOpenPairsRequest) GetFrom() uint64 {
 type ListOpenPairsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// Each has only `pair`, `source`, `outbound`, `callback` and `first_pending`.
+	// Each has only `pair`, `source`, `outbound`, `callback` and `first_pending`. Here that also counts calls that are
+	// pending no longer, and wait for their handler. A deal that has its verdict counts on its first leg's pair alone.
 	Pairs []*PairStatus `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// Zero on the last page. A page before the last may be empty.
 	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
