@@ -95,7 +95,8 @@ func TestM2AnotherProcessorAgrees(t *testing.T) {
 	passes("TestM2TheCompilerComputesRustRightly", randomRust, emulator, wasmTests)
 	passes("TestM2TheCompilerComputesGoRightly", workout, emulator, wasmTests, "-rounds", "4")
 	if other == "arm64" { // The compiler has other code for an amd64 with no LZCNT or BMI1, as some virtual ones are.
-		passes("TestM2TheCompilersKnownFaultsAreAvoided", nil, need.Program(t, "qemu-x86_64"), "-cpu", "Nehalem", os.Args[0])
+		passes("TestM2TheCompilersKnownFaultsAreAvoided", nil, need.Program(t, "qemu-x86_64"),
+			"-cpu", "Nehalem", os.Args[0])
 	}
 	for name, build := range map[string]func(testing.TB) []byte{"Go": moduletest.Probe, "Rust": moduletest.Rust} {
 		t.Run(name, func(t *testing.T) {

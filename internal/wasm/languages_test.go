@@ -100,12 +100,14 @@ func randomRust(t testing.TB) []byte {
 		}
 		for range 4 + random.IntN(20) {
 			to := random.IntN(len(kinds))
-			form := pick("A.wrapping_mul(B)", "A.checked_rem(B).unwrap_or(C)", "A.checked_div(B).unwrap_or(C)", "A % 97",
-				"A.count_ones()", "A.leading_zeros()", "A.trailing_zeros()", "A.rotate_left(B as u32)", "A.min(B)",
+			form := pick("A.wrapping_mul(B)", "A.checked_rem(B).unwrap_or(C)", "A.checked_div(B).unwrap_or(C)",
+				"A % 97", "A.count_ones()", "A.leading_zeros()", "A.trailing_zeros()", "A.rotate_left(B as u32)",
+				"A.min(B)",
 				"A.saturating_add(B)", "if A & B > 0 { book(w, 1.0, 2.0); B } else { C }", "if A < B { B } else { C }")
 			if kinds[to][0] == 'f' {
 				form = pick("A * B + C", "A / B", "A.abs().sqrt()", "A.max(B)", "A.copysign(B)", "A.floor()",
-					"if w[0] & 1 == 0 { A } else { B }", "if A < B { C } else { A }", "{ book(w, A as f64, B as f64); C }")
+					"if w[0] & 1 == 0 { A } else { B }", "if A < B { C } else { A }",
+					"{ book(w, A as f64, B as f64); C }")
 			}
 			for _, name := range []string{"A", "B", "C"} {
 				form = strings.ReplaceAll(form, name, fmt.Sprintf("(v%d as %s)", random.IntN(len(kinds)), kinds[to]))

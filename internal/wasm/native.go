@@ -14,7 +14,7 @@ import (
 // copy of the data may bring it to another.
 const NativeDir = "modules"
 
-// sealFile has the digest of all else in a module's folder. wazero's own checksum leaves out where each function begins.
+// sealFile has the digest of all else in a module's folder. wazero's checksum leaves out where functions begin.
 const sealFile = ".sha256"
 
 // loadKept is Load with the compiled code that a folder has, if that is just as this function left it.

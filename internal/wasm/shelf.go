@@ -117,7 +117,9 @@ func (s *Shelf) share(program registry.Program, code []byte) *loading {
 	if shared := loadings.byProgram[program].Value(); shared != nil {
 		return shared
 	}
-	maps.DeleteFunc(loadings.byProgram, func(_ registry.Program, p weak.Pointer[loading]) bool { return p.Value() == nil })
+	maps.DeleteFunc(loadings.byProgram, func(_ registry.Program, p weak.Pointer[loading]) bool {
+		return p.Value() == nil
+	})
 	loadings.byProgram[program] = weak.Make(l)
 	go func() {
 		defer close(l.done)

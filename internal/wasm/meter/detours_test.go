@@ -15,7 +15,7 @@ var (
 func TestM2TheCompilerComputesCrowdedModulesRightly(t *testing.T) {
 	t.Parallel()
 	returned := uint64(0)
-	seeds := []uint64{1152, 1510, 3070, 3071} // On amd64, two of these need the detour of select, and two that of copysign.
+	seeds := []uint64{1152, 1510, 3070, 3071} // On amd64, two need the detour of select, and two that of copysign.
 	for i := range *crowds {
 		seeds = append(seeds, *firstCrowd+i)
 	}

@@ -74,8 +74,10 @@ func generate(seed uint64, plainNaNs bool) []byte {
 func plainNaNFunctions() code {
 	const f32Ne, f64Ne = 0x5c, 0x62
 	return code{}.
-		sized(noLocals().get(0).get(0).op(f32Ne, opIf, typeF32).i32(0x7fc00000).op(0xbe, opElse).get(0).op(opEnd, opEnd)).
-		sized(noLocals().get(0).get(0).op(f64Ne, opIf, typeF64).i64(0x7ff8<<48).op(0xbf, opElse).get(0).op(opEnd, opEnd))
+		sized(noLocals().get(0).get(0).op(f32Ne, opIf, typeF32).i32(0x7fc00000).op(0xbe, opElse).get(0).
+			op(opEnd, opEnd)).
+		sized(noLocals().get(0).get(0).op(f64Ne, opIf, typeF64).i64(0x7ff8<<48).op(0xbf, opElse).get(0).
+			op(opEnd, opEnd))
 }
 
 func (g *generator) function() code {

@@ -133,8 +133,8 @@ type module struct {
 // Instrument rewrites a module, or says why it is malformed or unsupported.
 func Instrument(original []byte) (Metered, error) { return instrument(original, false) }
 
-// InstrumentUnmended is Instrument for rules 7, with no detour around the compiler's faults. Validators of 0.7.0 compile
-// these very bytes, and only the same bytes meet the same faults.
+// InstrumentUnmended is Instrument for rules 7, with no detour around the compiler's faults. Validators of 0.7.0
+// compile these very bytes, and only the same bytes meet the same faults.
 func InstrumentUnmended(original []byte) (Metered, error) { return instrument(original, true) }
 
 func instrument(original []byte, unmended bool) (Metered, error) {
