@@ -58,7 +58,8 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key crypto.Signer,
 	words, answers := make([]*light.Word, len(l.Nodes)), make([]*Answer, len(l.Nodes))
 	words = append(words, trust.OwnWord(ctx, l.Held))
 	judge := func() (poll[Answer], error) {
-		set, err := trust.Judge(asked, slices.DeleteFunc(slices.Clone(words), func(w *light.Word) bool { return w == nil }))
+		heard := slices.DeleteFunc(slices.Clone(words), func(word *light.Word) bool { return word == nil })
+		set, err := trust.Judge(asked, heard)
 		return pollOf(l.Nodes, answers, set), err
 	}
 	asking, stop := context.WithCancel(ctx)
