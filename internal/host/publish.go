@@ -129,6 +129,7 @@ func (h *Host) Publish(p *Publication) {
 	h.announceKey()
 	h.noteSuccessors(p, last == nil)
 	h.counts.published(p.block)
+	h.intake.alarm.noteBlock(p.clockMs)
 	h.history.Published(p.block)
 	if last != nil {
 		close(last.superseded)
