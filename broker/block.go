@@ -160,11 +160,12 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block := &Block{
 		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
 	}
+	lastRules := block.settings.versions.Rules
 	block.adoptVersions()
 	block.adoptModules()
 	block.adoptPace()
 	block.readClock()
-	block.noteDoubt()
+	block.noteDoubt(lastRules)
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()

@@ -17,26 +17,37 @@ type Doubt struct {
 }
 
 // doubted adds up the doubts of all blocks.
-type doubted struct{ leaptMs, unseenMs int64 }
+type doubted struct {
+	leaptMs, unseenMs int64
+	// leadMs converts a time by which rules 7 kept documents, which was the clock's, to lived time.
+	leadMs int64
+}
 
 func (s *state) doubted() *doubted {
 	if s.doubts == nil {
 		if s.doubts = new(doubted); s.settings.versions.Rules >= registry.GuardedRules {
 			r := codec.NewReader(s.reader.Get(doubtKey))
-			*s.doubts = doubted{r.Int(), r.Int()}
+			*s.doubts = doubted{r.Int(), r.Int(), r.Int()}
 		}
 	}
 	return s.doubts
 }
 
-func (b *Block) noteDoubt() {
-	doubt := b.env.Doubt
-	if doubt == (Doubt{}) || b.settings.versions.Rules < registry.GuardedRules {
+// noteDoubt takes the rules of the block before.
+func (b *Block) noteDoubt(lastRules uint32) {
+	if b.settings.versions.Rules < registry.GuardedRules {
+		return
+	}
+	doubt, leadMs := b.env.Doubt, int64(0)
+	if lastRules < registry.GuardedRules {
+		leadMs = b.nowMs - b.clockMs
+	}
+	if doubt == (Doubt{}) && leadMs == 0 {
 		return
 	}
 	d := b.doubted()
-	d.leaptMs, d.unseenMs = d.leaptMs+doubt.Leapt.Milliseconds(), d.unseenMs+doubt.Unseen.Milliseconds()
-	b.set(doubtKey, codec.AppendUints(b.value[:0], uint64(d.leaptMs), uint64(d.unseenMs)))
+	*d = doubted{d.leaptMs + doubt.Leapt.Milliseconds(), d.unseenMs + doubt.Unseen.Milliseconds(), d.leadMs + leadMs}
+	b.set(doubtKey, codec.AppendUints(b.value[:0], uint64(d.leaptMs), uint64(d.unseenMs), uint64(d.leadMs)))
 }
 
 // lived converts a block time to the time by which documents and keys are kept. That never runs faster than real time.

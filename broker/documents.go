@@ -231,7 +231,9 @@ func (b *Block) editCopy(service string, id document.ID, edit func(*copyOf)) {
 // lendingMs is how long a caller that does not fetch a result's document can keep it from erasure.
 var lendingMs = limit.Timeout.Milliseconds()
 
-func (c *copyOf) hasOldLoan(nowMs int64) bool { return c.loans > 0 && nowMs < c.lentUntilMs }
+func (b *Block) hasOldLoan(c *copyOf) bool {
+	return c.loans > 0 && b.keepingMs() < c.lentUntilMs+b.doubted().leadMs
+}
 
 // takeDocument runs an operation of that kind.
 func (b *Block) takeDocument(op *txn.Op) event.Result {

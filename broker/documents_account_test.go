@@ -482,3 +482,21 @@ func TestR29AnAgreedOutcomeNamesItsResultsDocuments(t *testing.T) {
 		t.Errorf("the outcome names %v, or port waits for that", got.ResultAttachments)
 	}
 }
+
+// Rules 7 date rests and loans by the clock, and later rules by block time.
+func TestA5TheUpgradeOfALedgerThatIsAheadEndsNoPeriodOrLoanEarly(t *testing.T) {
+	o := newOfficesUnder(t, document.Rules, nil, nil)
+	setPeriod(o.customs, broker.Echo, time.Minute)
+	o.customs.Env.Clock, o.customs.Env.Time = o.customs.Env.Time, o.customs.Env.Time.Add(year)
+	o.ask(broker.Echo, o.customs, scan)
+	o.deliver(o.customs, bill)
+	o.upgrade()
+	o.expect(o.customs, onDocument(txn.Erase, broker.Worker, scan), event.InUse)
+	for _, kept := range []bool{true, false} {
+		o.customs.Do(txn.Op{Kind: txn.Document, Action: txn.Expire, Service: broker.Echo})
+		o.expectKept(o.customs, broker.Echo, bill, kept)
+		for range 60 {
+			o.customs.Step()
+		}
+	}
+}

@@ -24,7 +24,7 @@ func (b *Block) takeErasure(op *txn.Op) event.Result {
 		return refuse(event.TooLate, "a call has had the document")
 	case c.calls > 0:
 		return refuse(event.InUse, "a call that has the document is open: erase it once that has ended")
-	case c.lent > 0 || c.hasOldLoan(b.keepingMs()):
+	case c.lent > 0 || b.hasOldLoan(&c):
 		return refuse(event.InUse, "the document went with a result, and the caller has yet to fetch it: erase it "+
 			"then, or 7 days after that result")
 	case op.Action == txn.Sweep && c.wants > 0:

@@ -89,7 +89,11 @@ func (s *state) firstRest(service string, queued bool) (_ rest, found bool) {
 	if item == nil {
 		return rest{}, false
 	}
-	return decodeRest(item), true
+	first := decodeRest(item)
+	if queued {
+		first.sinceMs += s.doubted().leadMs
+	}
+	return first, true
 }
 
 // overdueRest is firstRest, if that has lasted the service's period at some time.
@@ -114,7 +118,8 @@ func (b *Block) expire(service string) {
 			b.store.Delete(restKey(service, s.head))
 			b.setShelf(service, shelf{s.head + 1, s.tail})
 			// Otherwise a later call has a rest of its own.
-			if c := b.copyOf(service, first.id); c.held() && c.calls == 0 && c.restsMs == first.sinceMs {
+			c := b.copyOf(service, first.id)
+			if c.held() && c.calls == 0 && c.place == 0 && c.restsMs+b.doubted().leadMs == first.sinceMs {
 				b.endPeriod(&c)
 			}
 		} else if first, over := b.overdueRest(service, false, b.keepingMs()); over {
@@ -127,7 +132,7 @@ func (b *Block) expire(service string) {
 
 func (b *Block) endPeriod(c *copyOf) {
 	switch {
-	case c.hasOldLoan(b.keepingMs()):
+	case b.hasOldLoan(c):
 		b.editCopy(c.service, c.id, b.rest)
 	case c.lent+c.named > 0:
 		b.editCopy(c.service, c.id, func(c *copyOf) { c.overdue = true })

@@ -26,4 +26,6 @@ block's own span, and where a validator may lie it puts off no timer. A liar amo
 **An idle ledger** has no block to say that it was running, so a restart would lose all the time since its last one. A service with a period therefore has its gateway ask for a look each hour.
 A ledger that is ahead advances only with its blocks, so it keeps making them while it has a period, as it does for a timer.
 
+**A trap.** Rules 7 date rests by the clock, so a ledger that was a year ahead would have found them all a year old at its upgrade. The first draft did that. The upgrade now records the lead, and adds it to those dates.
+
 **What it leaves.** A rest that rules 7 dated by a wrong clock keeps that date. A clock that gains under a second in each block is believed. A Cosmos chain's time is its validators' median, and is believed too.

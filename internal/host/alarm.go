@@ -11,8 +11,8 @@ const (
 	// longestAlarm bounds how late an alarm rings after the machine's clock has jumped.
 	longestAlarm = time.Minute
 	// A ledger learns only from a block that its clock has fallen by leastFall or more, and its time stands until then
-	// (R24). So a node that sees such a fall asks for blocks, for longer than its engine doubts one. It then stops, since
-	// its own clock may be the only one.
+	// (R24). So a node that sees such a fall asks for blocks, for longer than its engine doubts one. It then stops,
+	// since its own clock may be the only one.
 	leastFall, fallRinging = 30 * time.Second, time.Minute
 )
 
