@@ -75,6 +75,12 @@ func (b *Block) register(change registry.Change, field string) error {
 	if err != nil {
 		return err
 	}
+	if err := b.settings.CheckApprovers(b.broker.config.Ledger, change); err != nil {
+		return err
+	}
+	if change.SetMember != nil && change.SetMember.Name == b.broker.config.Ledger {
+		next.Handovers = nil
+	}
 	if service := change.SetService; service != nil && !b.settings.HasContract(service.Contract) {
 		return fmt.Errorf("no contract %.80q is in force", service.Contract)
 	}

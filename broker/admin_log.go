@@ -54,7 +54,9 @@ func (b *Block) signatures(signers ...registry.NamedKey) (signatures []registry.
 // voidFormer marks the signatures of keys that are no admin's any more.
 func (s *state) voidFormer(entry *registry.LogEntry) {
 	for i, signature := range entry.Signatures {
-		entry.Signatures[i].Void = signature.Void || !s.settings.IsAdmin(signature.Key)
+		if !s.settings.IsAdmin(signature.Key) {
+			entry.Signatures[i].Void, entry.Signatures[i].Consent = true, nil
+		}
 	}
 }
 

@@ -49,15 +49,23 @@ func (b *Block) saveProposals(waiting []proposal) {
 // that it approves. Otherwise it approves one with the same bytes, or is a new one. The draft of the ledger's own
 // record waits, however many have signed it, until an admin brings it with the record's signature.
 func (b *Block) sign(signer registry.NamedKey, change registry.Change, field string) event.Result {
-	named := change.Approves
-	change.Approves = 0
+	named, consent := change.Approves, change.Consent
+	change.Approves, change.Consent = 0, nil
 	entry, waiting := registry.LogEntry{Change: change.Encode()}, b.proposals()
 	at, ledger := findProposal(waiting, change), b.broker.config.Ledger
 	if draft, own := change.Draft(ledger); at < 0 && own && change.SetMember.Verify() == nil {
+		if b.settings.versions.Rules >= registry.GuardedRules {
+			draft.SetMember = draft.SetMember.Draft()
+		}
 		at = findProposal(waiting, draft)
 	}
 	if named != 0 && (at < 0 || waiting[at].number != named) {
 		return refuse(event.NotFound, "no such change waits as number %d", named)
+	}
+	if statement := b.settings.Statement(ledger, change); statement == nil {
+		consent = nil
+	} else if !consent.Covers(statement) || consent.Key != signer.Key {
+		return refuse(event.Conflict, "the change lacks its signer's consent, or the admins or the record have changed")
 	}
 	if at >= 0 {
 		entry = b.logEntry(waiting[at].number)
@@ -67,10 +75,15 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 			func(old registry.Signature) bool { return old.Key == signer.Key })
 		entry.Signatures = append(entry.Signatures, b.signatures(signer)...)
 	}
-	if _, enough := b.settings.Approvers(entry.SignedBy); !enough || change.IsDraft(ledger) {
+	own := slices.IndexFunc(entry.Signatures, func(s registry.Signature) bool { return s.Key == signer.Key })
+	if entry.Signatures[own].Consent = consent; !b.settings.IsApproved(ledger, change, &entry) ||
+		change.IsDraft(ledger) {
 		return b.await(&entry, waiting, signer.Key)
 	}
 	entry.Change = change.Encode()
+	if change.Handover = b.settings.Handover(ledger, change); change.Handover != nil {
+		change.Handover.Handover, _ = b.settings.Consents(ledger, change, &entry)
+	}
 	b.voidFormer(&entry)
 	result := b.makeChange(change, field)
 	switch {
@@ -93,8 +106,8 @@ func findProposal(waiting []proposal, change registry.Change) int {
 	return slices.IndexFunc(waiting, func(p proposal) bool { return p.change == digest })
 }
 
-// overtake follows a change that was made. It lapses those that wait with the same subject, and voids for good the
-// signatures of a key that is no admin's any more.
+// overtake follows a change that was made. It lapses those that wait with the same subject, or with consents to what
+// they would no longer do. It voids for good the signatures of a key that is no admin's any more.
 func (b *Block) overtake(made registry.Change) {
 	ledger := b.broker.config.Ledger
 	subject := made.Subject(ledger)
@@ -104,12 +117,18 @@ func (b *Block) overtake(made registry.Change) {
 		mustDecode("waiting change", err)
 		signers := len(entry.Signers())
 		switch b.voidFormer(&entry); {
-		case change.Subject(ledger) == subject:
+		case change.Subject(ledger) == subject, lacksConsent(&entry, b.settings.Statement(ledger, change)):
 			b.conclude(&entry, registry.Lapsed)
 		case len(entry.Signers()) < signers:
 			b.writeLog(&entry)
 		}
 	}
+}
+
+func lacksConsent(entry *registry.LogEntry, statement []byte) bool {
+	return statement != nil && slices.ContainsFunc(entry.Signatures, func(s registry.Signature) bool {
+		return !s.Void && !s.Consent.Covers(statement)
+	})
 }
 
 // await records a change that lacks approvals.
@@ -149,7 +168,9 @@ func (b *Block) unsign(signer registry.Key, number uint64) event.Result {
 		return refuse(event.Rejected, "change %d does not have this key's signature", number)
 	}
 	for i, signature := range entry.Signatures {
-		entry.Signatures[i].Void = signature.Void || signature.Key == signer
+		if signature.Key == signer {
+			entry.Signatures[i].Void, entry.Signatures[i].Consent = true, nil
+		}
 	}
 	if len(entry.Signers()) == 0 {
 		b.conclude(&entry, registry.Withdrawn)

@@ -28,7 +28,7 @@ var storiesSince = map[uint32]map[string]story{
 	8: {
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
-		"settled document": {play: settledDocument},
+		"settled document": {play: settledDocument}, "named admins": {play: namedAdmins},
 	},
 }
 

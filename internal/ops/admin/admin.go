@@ -118,10 +118,8 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	change, err := a.derive(ctx, current, edit)
 	if err != nil || change == (registry.Change{}) {
 		return 0, err
-	} else if draft, ownRecord := change.Draft(a.Ledger.Name); ownRecord && takesDrafts(current) {
-		return a.enterOnceApproved(ctx, draft, change)
 	}
-	return a.Admin(ctx, change)
+	return a.submit(ctx, current, change)
 }
 
 // derive returns the change that Apply signs, which is zero if the registry shows it already.

@@ -35,6 +35,14 @@ func (s *Settlement) checkKeys(parts []*registry.Settlement) error {
 	return nil
 }
 
+// checkSigned is checkKeys, and checks the parts' signatures too.
+func (s *Settlement) checkSigned(parts []*registry.Settlement) error {
+	if slices.ContainsFunc(parts, func(part *registry.Settlement) bool { return !part.IsSigned(s.Network, s.Ledger) }) {
+		return errors.New("the settlement is not as it was signed")
+	}
+	return s.checkKeys(parts)
+}
+
 // Backs returns nil if the settlement is as its Signer signed it, and gives a call the outcome that the survivor shows.
 // A deal has no result, and may have another leg's reason, so its leg at the gone ledger need only end alike.
 func (s *Settlement) Backs(o *event.Outcome) error {
@@ -42,14 +50,11 @@ func (s *Settlement) Backs(o *event.Outcome) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(parts, func(part *registry.Settlement) bool { return !part.IsSigned(s.Network, s.Ledger) }) {
-		return errors.New("the settlement is not as it was signed")
-	}
-	if len(s.Signatures) == len(parts) {
+	if err := s.checkSigned(parts); err != nil {
+		return err
+	} else if len(s.Signatures) == len(parts) {
 		return fmt.Errorf("no signature covers the calls' keys, so the admin of %s must sign the settlement again, "+
 			"with this release", s.Gone)
-	} else if err := s.checkKeys(parts); err != nil {
-		return err
 	}
 	place := o.Place
 	if o.Deal != nil && o.Deal.Find(s.Gone) >= 0 {

@@ -113,7 +113,10 @@ func (a *Admin) checkNotOvertaken(acts []act, waiting act) error {
 func (a *Admin) approval(ctx context.Context, current *registry.Registry, waiting act) (registry.Change, error) {
 	change := waiting.change
 	change.Approves = waiting.Number
-	return change, a.check(ctx, current, change)
+	if err := a.check(ctx, current, change); err != nil {
+		return change, err
+	}
+	return a.consenting(current, change)
 }
 
 // check has the checks that every signer of a change makes, which are those that the broker cannot be left to make.

@@ -36,7 +36,8 @@ func Describe(entry registry.LogEntry, current *registry.Registry) string {
 		if entry.Standing == registry.Waiting {
 			before, after := factsOf(current.Member(record.Name)), factsOf(record)
 			parts = slices.Concat(parts, beyond("removes ", before, after), beyond("adds ", after, before))
-			if change.IsDraft(record.Name) && takesDrafts(current) && isApproved(current, entry) {
+			if change.IsDraft(record.Name) && takesDrafts(current, record.Name) &&
+				current.IsApproved(record.Name, change, &entry) {
 				parts = append(parts, "is approved, and takes effect once its proposer's command signs the record")
 			}
 		}
@@ -72,6 +73,9 @@ func factsOf(record *member.Record) []string {
 	add := func(format string, args ...any) { facts = append(facts, fmt.Sprintf(format, args...)) }
 	for _, relay := range record.Relays {
 		add("relay %s with key %x", relay.Name, relay.Key)
+	}
+	if approvers := record.Succession().Present(); approvers.Need > 0 {
+		add("approval by %d of the keys %x", approvers.Need, approvers.Keys)
 	}
 	for _, e := range record.Appendix().Endorsements {
 		add("endorsement of %s with fingerprint %s and terms %v until %s", e.Record.Name,

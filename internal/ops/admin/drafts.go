@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/member"
@@ -11,37 +12,85 @@ import (
 // Peers take a signed record from anyone. So no signature of the ledger's own record leaves this machine before the
 // admins have approved its draft. See journal/bugs/one-admin-spreads-an-unapproved-record.md.
 
-func takesDrafts(r *registry.Registry) bool {
-	return r.Need() > 1 && r.InForce().Rules >= registry.MendedRules
+func takesDrafts(r *registry.Registry, ledger string) bool {
+	return r.Need() > 1 && r.InForce().Rules >= registry.MendedRules || r.Succession(ledger).Present().Need > 0
 }
 
-// enterOnceApproved proposes a draft, and brings the signed record once that has its approvals.
-func (a *Admin) enterOnceApproved(ctx context.Context, draft, signed registry.Change) (uint64, error) {
-	height, unapproved, err := a.Sign(ctx, draft)
+// Publish is Apply for the ledger's own record, which key signs again once it has its consents. It also returns the
+// record as the ledger has it.
+func (a *Admin) Publish(
+	ctx context.Context, key crypto.Signer, edit func(*registry.Registry) (*member.Record, error),
+) (record *member.Record, height uint64, err error) {
+	current, err := a.Latest(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	change, err := a.derive(ctx, current, func(r *registry.Registry) (registry.Change, error) {
+		record, err = edit(r)
+		return registry.Change{SetMember: record}, err
+	})
+	if err != nil || change.SetMember == nil {
+		return record, 0, err
+	} else if takesDrafts(current, a.Ledger.Name) && !current.IsAnnouncement(a.Ledger.Name, change) {
+		return a.enterOnceApproved(ctx, current, change, key)
+	}
+	height, err = a.submit(ctx, current, change)
+	return record, height, err
+}
+
+// enterOnceApproved proposes a record's draft, and brings the signed record once that has its approvals.
+func (a *Admin) enterOnceApproved(
+	ctx context.Context, current *registry.Registry, change registry.Change, key crypto.Signer,
+) (*member.Record, uint64, error) {
+	name := a.Ledger.Name
+	change.SetMember = change.SetMember.Draft()
+	change, err := a.consenting(current, change)
+	if err != nil {
+		return nil, 0, err
+	}
+	height, unapproved, err := a.Sign(ctx, change)
 	for unapproved != nil {
 		var entry registry.LogEntry
-		entry, err = a.AwaitApprovals(ctx, unapproved, func(entry registry.LogEntry) bool {
-			current, err := a.Current(ctx)
-			return err == nil && isApproved(current, entry)
-		})
-		if err != nil || entry.Standing == registry.Made {
-			return entry.Height, err
+		if entry, err = a.AwaitApprovals(ctx, unapproved, func(entry registry.LogEntry) bool {
+			current, err = a.Current(ctx)
+			return err == nil && current.IsApproved(name, change, &entry)
+		}); err != nil {
+			return nil, 0, err
+		} else if entry.Standing == registry.Made {
+			made, _, err := registry.DecodeChange(entry.Change)
+			return made.SetMember, entry.Height, err
 		}
-		signed.Approves = entry.Number
-		height, unapproved, err = a.Sign(ctx, signed)
+		consents, _ := current.Consents(name, change, &entry)
+		change.SetMember, change.Approves = change.SetMember.WithConsents(consents), entry.Number
+		if err := change.SetMember.SignWith(key); err != nil {
+			return nil, 0, err
+		}
+		height, unapproved, err = a.Sign(ctx, change)
 	}
-	return height, err
+	return change.SetMember, height, err
 }
 
-func isApproved(current *registry.Registry, entry registry.LogEntry) bool {
-	_, enough := current.Approvers(entry.SignedBy)
-	return enough
+// consenting adds this admin's consent to a change that needs it.
+func (a *Admin) consenting(current *registry.Registry, change registry.Change) (_ registry.Change, err error) {
+	if statement := current.Statement(a.Ledger.Name, change); statement != nil {
+		change.Consent, err = member.ConsentTo(statement, a.Key())
+	}
+	return change, err
+}
+
+// submit signs a change that was derived from a registry, and waits for any approvals.
+func (a *Admin) submit(ctx context.Context, current *registry.Registry, change registry.Change) (uint64, error) {
+	change, err := a.consenting(current, change)
+	if err != nil {
+		return 0, err
+	}
+	return a.Admin(ctx, change)
 }
 
 // Drafts lists the ledger's own records that wait with this admin's signature.
 func (a *Admin) Drafts(ctx context.Context) (drafts []*member.Record, _ error) {
 	current, err := a.Current(ctx)
-	if err != nil || !takesDrafts(current) {
+	if err != nil || !takesDrafts(current, a.Ledger.Name) {
 		return nil, err
 	}
 	acts, err := a.acts(ctx)

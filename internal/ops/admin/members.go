@@ -44,9 +44,20 @@ func (a *Admin) approve(ctx context.Context, record *member.Record, newKey bool)
 				"only if that very member has told you of a new key, run `ferry member approve --replace-key`")
 		case errors.Is(record.Follows(held), member.ErrOld):
 			return registry.Change{}, nil
+		case !newKey:
+			return registry.Change{SetMember: record}, CheckApproved(record, held)
 		}
 		return registry.Change{SetMember: record}, nil
 	})
+}
+
+// CheckApproved refuses a later record that lacks the consents which the one in force asks for.
+func CheckApproved(record, held *member.Record) error {
+	if !errors.Is(record.Succeeds(held), member.ErrUnapproved) {
+		return nil
+	}
+	return hint.Next(fmt.Errorf("record %d of %s: %w", record.Number, record.Name, member.ErrUnapproved),
+		"only if that very member has told you that its admins have changed, run `ferry member approve --replace-key`")
 }
 
 // Unsettled counts this ledger's calls to each peer that have no outcome yet, leaving out peers with none. A deal

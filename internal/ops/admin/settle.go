@@ -124,6 +124,10 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 	if err := s.checkKeys(parts); err != nil {
 		return 0, hint.Next(err, "the file has been altered: draft another, and have that signed")
 	}
+	if err := s.CheckConsents(current.Member(s.Gone)); err != nil {
+		return 0, hint.Next(err, "have its admins run `ferry admin settlement approve`; if their keys are lost, and "+
+			"you know the file to be theirs, first run `ferry member drop %s`", s.Gone)
+	}
 	if err := s.checkCovers(now); err != nil {
 		return 0, err
 	}

@@ -39,8 +39,8 @@ type Settlement struct {
 	// The gone member's admin adds the rest.
 	Committed []registry.Key `json:"committed_deals,omitempty"`
 	Signer    registry.Key   `json:"signer,omitzero"`
-	// Signatures has one for each part, and then one for the calls' keys. Release 0.5.0 does not make that one. It
-	// passes over it here, and would refuse a field of its own.
+	// Signatures has one for each part, one for the calls' keys, and then any consents. Earlier releases pass over what
+	// they do not know here, and would refuse a field of its own.
 	Signatures [][]byte `json:"signatures,omitempty"`
 }
 

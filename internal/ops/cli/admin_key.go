@@ -68,7 +68,7 @@ func (a *app) keyAddCommand() *cobra.Command {
 			return usageError{err}
 		}
 		named := registry.NamedKey{Name: args[1], Key: registry.Key(key), Role: registry.Role(*role)}
-		return s.on(args[0], "set key "+args[1], func(client *admin.Admin) (uint64, error) {
+		return s.onAdmins(ctx, args[0], "set key "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.SetKey(ctx, named)
 		})
 	})
@@ -80,7 +80,7 @@ func (a *app) keyRemoveCommand() *cobra.Command {
 		if err := netfile.CheckName(args[1]); err != nil {
 			return usageError{err}
 		}
-		return s.on(args[0], "remove key "+args[1], func(client *admin.Admin) (uint64, error) {
+		return s.onAdmins(ctx, args[0], "remove key "+args[1], func(client *admin.Admin) (uint64, error) {
 			return client.Remove(ctx, registry.Change{RemoveKey: args[1]}, false)
 		})
 	})
@@ -99,7 +99,10 @@ func (a *app) keyRequireCommand() *cobra.Command {
 		if err != nil || count < 1 {
 			return usageError{fmt.Errorf("%q is not a number from 1 up", args[1])}
 		}
-		return s.on(args[0], fmt.Sprintf("require %d of its admins' keys", count),
+		if err := s.nameApprovers(ctx, args[0], count); err != nil {
+			return err
+		}
+		return s.onAdmins(ctx, args[0], fmt.Sprintf("require %d of its admins' keys", count),
 			func(client *admin.Admin) (uint64, error) {
 				return client.Set(ctx, registry.Change{SetApprovals: count})
 			})

@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,8 +10,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/directory"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -140,20 +137,6 @@ func TestG1AnEndorsementThatWasApprovedLateIsFinishedThoughAMemberHasPublishedSi
 	if number := propose(port, endorse); number != "" {
 		t.Errorf("the repeat proposes change %s", number)
 	}
-}
-
-func TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals(t *testing.T) {
-	port, bank := twoMembers(t)
-	requireApprover(port)
-	key, err := identity.LoadKey(port.Layout.RecordKey("port"))
-	port.Must(err)
-	record := port.Network().Part("port").Describe("port")
-	record.Number, record.Standing = 1, member.Retiring
-	record.Sign(key)
-	directory.Push(t.Context(), port.Network().With(record), record, key)
-	bank.Eventually("member list", "retiring")
-	openbug.Shows(t, "Approvals do not cover whoever has a member's record key",
-		errors.New("bank takes port for retiring, which none of port's admins has approved"))
 }
 
 func TestG1AnApproverChecksAnUpgradeAgain(t *testing.T) {

@@ -47,7 +47,7 @@ func (s *session) needsApprovals(ctx context.Context, ledger string) (needs bool
 }
 
 func (s *session) rekey(ctx context.Context, ledger, change string) error {
-	return s.on(ledger, change, func(client *admin.Admin) (uint64, error) {
+	return s.onAdmins(ctx, ledger, change, func(client *admin.Admin) (uint64, error) {
 		if err := client.DropUnusedFileKey(ctx, s.layout().AdminKey(ledger)); err != nil {
 			return 0, err
 		}

@@ -18,7 +18,7 @@ import (
 
 func (a *app) settlementCommand() *cobra.Command {
 	return group("settlement", "Agree the open calls to a member that is gone for good", a.settlementDraftCommand(),
-		a.settlementSignCommand(), a.settlementApplyCommand())
+		a.settlementSignCommand(), a.settlementApproveCommand(), a.settlementApplyCommand())
 }
 
 // printSettlement counts a settlement's calls by their outcomes.

@@ -81,11 +81,7 @@ This takes the member's record key, or in a network without records the ledger's
 		if err := s.Sign(key); err != nil {
 			return err
 		}
-		if err := writeJSON(args[1], s); err != nil {
-			return err
-		}
-		return printSettlement(cmd, s, args[1], fmt.Sprintf("give it to the admin of %s, for `ferry admin settlement "+
-			"apply`, and never start %s again", s.Ledger, s.Gone))
+		return saveSigned(cmd, network, s, args[1])
 	})
 	return cmd
 }

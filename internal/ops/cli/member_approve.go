@@ -26,7 +26,7 @@ Get the fingerprint from the member over a channel that proves who sent it: it i
 It is safe to run again, and it never changes the trust root of a ledger that you deal with already.`,
 		Args: Arguments(2, 2),
 	}
-	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key")
+	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key, or admins whom you cannot follow")
 	return a.changeCommand(admitting(onLedgers(cmd)), func(ctx context.Context, s *session, args []string) error {
 		roll, err := readRoll(ctx, args[0])
 		if err != nil {
@@ -46,6 +46,9 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		ledgers, err := s.chosen()
 		if ledgers = without(ledgers, record.Name); err == nil && !*replace {
 			err = s.checkNotDropped(ctx, s.network.Members, ledgers, record.Name)
+		}
+		if held := s.network.Record(record.Name); err == nil && held != nil && len(ledgers) == 0 && !*replace {
+			err = admin.CheckApproved(record, held)
 		}
 		if err != nil {
 			return err

@@ -28,6 +28,8 @@ type draftRecord struct {
 	*netfile.Network
 	member.Appendix
 	Standing member.Standing
+	// Approvals, if set, is how many the ledger is about to require.
+	Approvals int
 }
 
 func (a *app) memberPublishCommand() *cobra.Command {
@@ -195,7 +197,7 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 		return err
 	}
 	record := next.Part(name).Describe(name)
-	record.Standing, record.Number = next.Standing, 1
+	record.Standing = next.Standing
 	record.Append(next.Appendix)
 	if n := len(next.Endorsements); n > member.MostEndorsements || n > 0 && len(record.Encode()) > limit.RecordBytes {
 		return hint.Next(fmt.Errorf("a record has room for %d endorsements and %d bytes", member.MostEndorsements,
@@ -203,26 +205,13 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 			"nothing was published: make room with `ferry member endorse%s %s %s --withdraw`", s.pathFlags(), name,
 			next.Endorsements[0].Record.Name)
 	}
-	if held != nil {
-		if held.Key != identity.Public(key) && keyFile == s.layout().RecordKey(name) {
-			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s",
-				s.layout().RecordKey(name), name),
-				"restore that key, or run `ferry member publish%s %s --new-key`", s.pathFlags(), name)
-		}
-		record.Number = held.Number
-	}
-	if err = record.SignWith(key); err == nil && held != nil && record.ID() != held.ID() {
-		record.Number++
-		err = record.SignWith(key)
-	}
-	if err != nil {
-		return err
-	}
-	if _, err := member.Decode(record.Encode()); err != nil {
-		return err
+	if held != nil && held.Key != identity.Public(key) && keyFile == s.layout().RecordKey(name) {
+		return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s",
+			s.layout().RecordKey(name), name),
+			"restore that key, or run `ferry member publish%s %s --new-key`", s.pathFlags(), name)
 	}
 	peers := s.inquiry(s.network, name).Trusting(ctx) // The record may move the nodes.
-	if err := s.enter(ctx, record, change); err != nil {
+	if record, err = s.enter(ctx, publication{record, held, key, next.Approvals}, change); err != nil {
 		return err
 	}
 	if err := s.keep(record); err != nil {
@@ -234,37 +223,6 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 		s.result.Details["not_yet_at"] = missed
 	}
 	return nil
-}
-
-// errOvertaken starts a command again: it went by an earlier record than its ledger has, which this machine has now.
-var errOvertaken = errors.New("the ledger has a later record")
-
-// enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
-// It leaves out an adapter that the record removes: the others will be believed without it, and it may be gone.
-func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
-	if s.network.Ledger(record.Name) == nil {
-		return nil
-	}
-	l := *s.network.Ledger(record.Name)
-	next := s.network.With(record).Ledger(l.Name)
-	staying := slices.DeleteFunc(slices.Clone(l.Nodes), func(n netfile.Node) bool { return next.Node(n.Name) == nil })
-	if l.Traits().Attached && len(staying) > 0 {
-		l.Nodes = staying
-	}
-	moved := slices.DeleteFunc(slices.Clone(next.Nodes), func(n netfile.Node) bool {
-		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
-	})
-	l.Nodes = slices.Concat(l.Nodes, moved)
-	unlessOvertaken := func(r *registry.Registry) (registry.Change, error) {
-		if entered := r.Member(record.Name); entered != nil && entered.ID() != record.ID() &&
-			s.network.With(entered) != s.network {
-			return registry.Change{}, cmp.Or(s.keep(entered), errOvertaken)
-		}
-		return registry.Change{SetMember: record}, nil
-	}
-	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
-		return patiently(ctx, func() (uint64, error) { return client.Apply(ctx, unlessOvertaken) })
-	})
 }
 
 // approval returns the command with which others approve a member, as its running ledger has it.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -45,7 +46,7 @@ func checkAgreement(cmd *cobra.Command, network *netfile.Network, source string,
 	if signer := settlementSigner(network, gone.Name, gone.Admin); s.Signer != registry.Key(signer) {
 		return notProven(fmt.Errorf("%s is not signed with the key %s of %s", path, signer, gone.Name))
 	}
-	if err := s.Backs(o); err != nil {
+	if err := cmp.Or(s.Backs(o), s.CheckConsents(network.Record(gone.Name))); err != nil {
 		return notProven(err)
 	}
 	return "the admin of " + gone.Name + " signed this outcome; it does not prove what that ledger did", nil

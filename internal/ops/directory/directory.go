@@ -111,7 +111,8 @@ func (a Answers) Records() []*member.Record {
 	return slices.SortedFunc(maps.Values(agreed), func(a, b *member.Record) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// Later returns the records that any node gave which are later than a network's, and signed by the same keys.
+// Later returns the records that any node gave which are later than a network's, and signed by the same keys and
+// their approvers.
 func (a Answers) Later(network *netfile.Network) []*member.Record {
 	var untrusted [][]byte
 	for _, answer := range a.all {

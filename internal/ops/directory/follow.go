@@ -215,7 +215,7 @@ func follows(network *netfile.Network, record *member.Record) bool {
 		return false // This spares writing out the file's record, which a start would do for each member and node.
 	}
 	present := network.Record(record.Name)
-	return present != nil && record.Follows(present) == nil
+	return present != nil && record.Succeeds(present) == nil
 }
 
 func (f *follower) keep() (err error) {

@@ -68,7 +68,7 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 			}
 			continue
 		}
-		if ours := f.current.Record(theirs.Name); theirs.Follows(ours) == nil && theirs.Verify() == nil {
+		if ours := f.current.Record(theirs.Name); theirs.Succeeds(ours) == nil && theirs.Verify() == nil {
 			f.heard[theirs.Name], learned = theirs, true
 		} else if ours.Follows(theirs) == nil && ours.Name != with.ledger && hasRoom(offer) {
 			offer.Offers = append(offer.Offers, ours.Encode())

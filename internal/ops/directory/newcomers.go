@@ -88,7 +88,7 @@ func (n *Newcomers) Hear(untrusted [][]byte) {
 		n.mu.Lock()
 		var by []string
 		for _, found := range n.found {
-			if record.Follows(found.record) == nil {
+			if record.Succeeds(found.record) == nil {
 				by = append(by, found.by...)
 			}
 		}
@@ -129,6 +129,7 @@ func (n *Newcomers) List(isAbsent func(peer string) bool) []*Newcomer {
 		return !slices.ContainsFunc(found.by, func(peer string) bool { return !isAbsent(peer) })
 	})
 	return slices.DeleteFunc(slices.Clone(all), func(found *Newcomer) bool {
-		return slices.ContainsFunc(all, func(other *Newcomer) bool { return other.record.Follows(found.record) == nil })
+		follows := func(other *Newcomer) bool { return other.record.Succeeds(found.record) == nil }
+		return slices.ContainsFunc(all, follows)
 	})
 }

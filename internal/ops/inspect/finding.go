@@ -47,6 +47,7 @@ const (
 	LostRedundancy    Kind = "lost redundancy"
 	DoubleSigner      Kind = "double signer"
 	FewEndorsers      Kind = "few endorsers"
+	UnnamedAdmins     Kind = "unnamed admins"
 
 	// Processes report these of themselves.
 	FullDisk            Kind = "full disk"
@@ -76,7 +77,8 @@ var kindOrder = []Kind{
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
-	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, RetiredKey,
+	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, UnnamedAdmins,
+	RetiredKey,
 }
 
 // Finding is one problem, with what to do about it.

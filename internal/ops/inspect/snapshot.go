@@ -391,6 +391,7 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	r.noteUnapplied(in.network.Ledger(r.Name))
 	r.noteReports()
 	r.noteEndorsers()
+	r.noteApprovers()
 	var silent, refusing []Down
 	for i, answer := range answers {
 		if answer.Cause == "" && outside[i].Cause != "" {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// FirstAdmin is the name of the key in Registry.Admin. It can be replaced, and is never removed.
 	FirstAdmin = "admin"
 	// MostAdmins bounds the keys that may sign, so that a block has room for an order from each.
-	MostAdmins = 16
+	MostAdmins = member.MostApprovers
 	// MostKeys bounds those of all roles.
 	MostKeys = 256
 )

@@ -20,7 +20,7 @@ var ErrNotRegistered = errors.New("is not registered")
 // events, and must be that of a program which cannot decode the change.
 var ErrNotAChange = errors.New("not the encoding of exactly one change")
 
-// Change is one act of an admin. Exactly one field is set, beside any Basis and Approves.
+// Change is one act of an admin. Exactly one field is set, beside any Basis, Approves and Consent.
 //
 // Peers and services are never removed, and no change touches a counter (R1).
 type Change struct {
@@ -78,6 +78,10 @@ type Change struct {
 	Basis *Key `json:"basis,omitempty"`
 	// Approves, if set, has the change refused unless the same one waits under this number (G1).
 	Approves uint64 `json:"approves,omitempty"`
+	// Consent is the signer's, if the change has a Registry.Statement.
+	Consent *member.Consent `json:"consent,omitempty"`
+	// Handover is what the broker has made of the signers' consents, and With adds to Registry.Handovers.
+	Handover *member.Approvers `json:"-"`
 }
 
 // MostResealed bounds the seals that one block makes again for one route.
@@ -119,6 +123,9 @@ type OrderID struct {
 
 // Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
+	if c.Consent != nil {
+		return GuardedRules
+	}
 	if c.SetDocumentQuota != nil || c.SetDocumentPeriod != nil {
 		return document.Rules
 	}
@@ -174,6 +181,9 @@ func DecodeChange(encoded []byte) (change Change, field string, err error) {
 		bytes.Equal(change.Encode(), encoded)
 	delete(fields, "basis")
 	delete(fields, "approves")
+	if change.SetMember != nil || change.altersAdmins() {
+		delete(fields, "consent")
+	}
 	if !canonical || len(fields) != 1 {
 		return Change{}, "", ErrNotAChange
 	}
@@ -233,6 +243,9 @@ func (r *Registry) With(change Change) (*Registry, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if change.Handover != nil {
+		next.Handovers = append(slices.Clip(r.Handovers), *change.Handover)
 	}
 	return &next, next.validateAfter(r)
 }

@@ -85,7 +85,7 @@ func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed 
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if e, found := agreement(given[name], r.Endorsers.Need); found && e.Record.Standing == member.Active {
+		if e, found := r.agreement(given[name]); found && e.Record.Standing == member.Active {
 			agreed = append(agreed, e)
 		}
 	}
@@ -119,12 +119,13 @@ func together(words []word) int {
 }
 
 // agreement finds none if two different parties each have enough endorsements under one name.
-func agreement(given []word, need int) (best member.Endorsement, found bool) {
+func (r *Registry) agreement(given []word) (best member.Endorsement, found bool) {
+	need := r.Endorsers.Need
 	for _, w := range given {
 		e := w.Endorsement
 		backers := slices.DeleteFunc(slices.Clone(given), func(other word) bool {
 			// Only endorsers vouch for a first record, which has no signature.
-			return !sameParty(e, other.Endorsement) ||
+			return !sameParty(e, other.Endorsement) || r.isUnapproved(e.Record, other.Record) ||
 				e.Record.Number == 0 && !slices.Equal(e.Record.Encode(), other.Record.Encode())
 		})
 		switch {
@@ -136,6 +137,12 @@ func agreement(given []word, need int) (best member.Endorsement, found bool) {
 		}
 	}
 	return best, found
+}
+
+// isUnapproved reports whether a newcomer's record lacks the consents that an earlier one asks for.
+func (r *Registry) isUnapproved(record, other *member.Record) bool {
+	return r.Versions.Rules >= GuardedRules && record.Number >= other.Number && record.ID() != other.ID() &&
+		record.ApprovedAfter(other) != nil
 }
 
 func sameParty(a, b member.Endorsement) bool {

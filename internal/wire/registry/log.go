@@ -3,6 +3,8 @@ package registry
 import (
 	"encoding/json"
 	"time"
+
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 const (
@@ -48,6 +50,8 @@ type Signature struct {
 	Height uint64 `json:"height"`
 	// Void means that it was withdrawn, or that its key ceased to be an admin's while the change waited.
 	Void bool `json:"void,omitempty"`
+	// Consent is the signer's Change.Consent, unless the signature is void.
+	Consent *member.Consent `json:"consent,omitempty"`
 }
 
 // Encode gives the entry as JSON.

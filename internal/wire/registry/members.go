@@ -36,6 +36,8 @@ func (r *Registry) Takes(ledger string, record *member.Record) error {
 		return errors.New("a ledger takes its own record only from its admin")
 	case r.Suspended(record.Name) && !onlyLeaves(held, record):
 		return fmt.Errorf("%s has suspended %s", ledger, record.Name)
+	case r.Versions.Rules >= GuardedRules:
+		return record.ApprovedAfter(held)
 	}
 	return nil
 }

@@ -46,6 +46,8 @@ type Registry struct {
 	Keys  []NamedKey `json:"keys,omitempty"`
 	// Approvals is how many admins must sign a change. Zero is one.
 	Approvals int `json:"approvals,omitempty"`
+	// Handovers are the changes of admins that the ledger's own record has yet to name.
+	Handovers member.Succession `json:"handovers,omitempty"`
 	// Root is this ledger's own trust root, and Rotations the heights at which it changed.
 	Root      route.TrustRoot `json:"root"`
 	Rotations []uint64        `json:"rotations,omitempty"`
