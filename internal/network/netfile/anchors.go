@@ -19,13 +19,13 @@ func (l *Ledger) Roots() []route.TrustRoot {
 // AnchorFile is where a machine keeps the validators of a ledger that it last saw in office. That is with the network
 // file's records, where nodes and gateways may write.
 func (l Layout) AnchorFile(ledger string) string {
-	return filepath.Join(recordsDir(l.File), ledger+".anchor")
+	return filepath.Join(RecordsDir(l.File), ledger+".anchor")
 }
 
 // SeenFile is where a gateway keeps the last block that it has reported. It has a directory of its own, since each
 // change among the records has every process look at them.
 func (l Layout) SeenFile(gateway string) string {
-	return filepath.Join(recordsDir(l.File), "seen", gateway)
+	return filepath.Join(RecordsDir(l.File), "seen", gateway)
 }
 
 // WriteAnchor replaces an AnchorFile.

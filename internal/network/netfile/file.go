@@ -86,7 +86,7 @@ func (n *Network) Write(path string) error {
 
 // Create is Write for a network that is new here. Records that an earlier one left behind are removed.
 func (n *Network) Create(path string) error {
-	if err := os.RemoveAll(recordsDir(path)); err != nil {
+	if err := os.RemoveAll(RecordsDir(path)); err != nil {
 		return err
 	}
 	return n.Write(path)

@@ -16,15 +16,15 @@ import (
 
 const recordExtension = ".record"
 
-// recordsDir is where a machine keeps the records that it lays over a network file.
-func recordsDir(path string) string { return strings.TrimSuffix(path, ".toml") + ".records" }
+// RecordsDir is where a machine keeps the records that it lays over a network file.
+func RecordsDir(path string) string { return strings.TrimSuffix(path, ".toml") + ".records" }
 
 func recordFile(path, name string) string {
-	return filepath.Join(recordsDir(path), name+recordExtension)
+	return filepath.Join(RecordsDir(path), name+recordExtension)
 }
 
 func readRecords(path string) (records []*member.Record, err error) {
-	entries, err := os.ReadDir(recordsDir(path))
+	entries, err := os.ReadDir(RecordsDir(path))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func readRecords(path string) (records []*member.Record, err error) {
 		if filepath.Ext(entry.Name()) != recordExtension {
 			continue
 		}
-		record, err := readRecord(filepath.Join(recordsDir(path), entry.Name()))
+		record, err := readRecord(filepath.Join(RecordsDir(path), entry.Name()))
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func Keep(path string, records ...*member.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	if err := identity.MakeDirs(recordsDir(path), 0o755); err != nil {
+	if err := identity.MakeDirs(RecordsDir(path), 0o755); err != nil {
 		return err
 	}
 	var writing errgroup.Group
@@ -79,5 +79,5 @@ func Keep(path string, records ...*member.Record) error {
 			writing.Go(func() error { return replace(recordFile(path, record.Name), record.Encode()) })
 		}
 	}
-	return errors.Join(writing.Wait(), identity.SyncDir(recordsDir(path)))
+	return errors.Join(writing.Wait(), identity.SyncDir(RecordsDir(path)))
 }

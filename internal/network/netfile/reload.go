@@ -33,7 +33,7 @@ type Stamps struct {
 // Stamp looks at a network file, and at each record beside it.
 func Stamp(path string) Stamps {
 	stamps := Stamps{stampOf(path), stampOf(InnerFile(path)), map[string]fileStamp{}}
-	entries, _ := os.ReadDir(recordsDir(path)) // Load reports what is wrong.
+	entries, _ := os.ReadDir(RecordsDir(path)) // Load reports what is wrong.
 	for _, entry := range entries {
 		if name, isRecord := strings.CutSuffix(entry.Name(), recordExtension); isRecord {
 			stamps.records[name] = stampOf(recordFile(path, name))
@@ -53,7 +53,7 @@ type Glance [3]fileStamp
 
 // GlanceAt looks at a network file, at its inner addresses, and at the directory of its records.
 func GlanceAt(path string) Glance {
-	return Glance{stampOf(path), stampOf(InnerFile(path)), stampOf(recordsDir(path))}
+	return Glance{stampOf(path), stampOf(InnerFile(path)), stampOf(RecordsDir(path))}
 }
 
 // Reload is Load for a network that was loaded after one stamp, and now has another. Where only records were added or

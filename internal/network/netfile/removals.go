@@ -13,7 +13,7 @@ import (
 // the thing is still listed, which this then notes beside the network file, or if an earlier run has noted it. The
 // caller keeps other commands out.
 func Removing(path, what string, listed bool) (bool, error) {
-	file := filepath.Join(recordsDir(path), "removed")
+	file := filepath.Join(RecordsDir(path), "removed")
 	noted, err := os.ReadFile(file)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err

@@ -26,7 +26,7 @@ type Proposed struct {
 
 // Unfinished does no I/O.
 func (l Layout) Unfinished(ledger, command string) Unfinished {
-	return Unfinished(filepath.Join(recordsDir(l.File), url.QueryEscape(ledger+" "+command)+".proposed"))
+	return Unfinished(filepath.Join(RecordsDir(l.File), url.QueryEscape(ledger+" "+command)+".proposed"))
 }
 
 // Begin comes before the change is signed.

@@ -225,7 +225,7 @@ func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger, verified *rou
 			return registry.Change{}, nil
 		}
 		entry := a.network.Peer(a.Ledger, peer)
-		entry.Root = *cmp.Or(verified, &entry.Root)
+		entry.Root, entry.Accept = *cmp.Or(verified, &entry.Root), a.Accepts(r)
 		return registry.Change{SetPeer: &entry}, nil
 	})
 }

@@ -30,8 +30,8 @@ func (a *app) gatewayAddCommand() *cobra.Command {
 			return err
 		}
 		gateway := netfile.Gateway{Name: args[1], Address: args[2], Joined: s.draft.NextEdition()}
-		s.result.Next = fmt.Sprintf("run `ferry gateway%s %s`, and give apps the new network file", a.pathFlags(),
-			gateway.Name)
+		s.result.Next = fmt.Sprintf("run `ferry gateway%s %s`, and %s", a.pathFlags(), gateway.Name,
+			s.howAppsLearnOf(gateway.Name))
 		switch known := l.Gateway(gateway.Name); {
 		case known == nil:
 			err = s.addGateway(ctx, l.Name, &gateway, *key)
@@ -49,6 +49,15 @@ func (a *app) gatewayAddCommand() *cobra.Command {
 		s.result.Details["certificate"] = s.layout().Certificate(gateway.Name)
 		return s.layout().WriteCertificate(gateway)
 	})
+}
+
+// howAppsLearnOf says what apps need after a change to a gateway. One that a record lists never changes the file.
+func (s *session) howAppsLearnOf(gateway string) string {
+	if s.network.Owner(gateway) == "" {
+		return "give apps the new network file"
+	}
+	return fmt.Sprintf("have apps run `ferry member fetch`, or give them %s with the network file, which has not "+
+		"changed", netfile.RecordsDir(s.layout().File))
 }
 
 // addGateway registers the key before it lists the gateway, which starts as soon as it is listed.
@@ -111,6 +120,7 @@ func (a *app) gatewayRemoveCommand() *cobra.Command {
 		}); err != nil {
 			return err
 		}
+		s.result.Next = "apps still trust its key, so " + s.howAppsLearnOf(args[1])
 		if s.network.Owner(args[1]) == args[0] {
 			return s.publish(ctx, args[0], "withdraw gateway "+args[1], func(next *draftRecord) error {
 				next.Ledgers[0].Gateways = slices.DeleteFunc(next.Ledgers[0].Gateways, func(g netfile.Gateway) bool {

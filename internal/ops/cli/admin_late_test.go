@@ -30,7 +30,7 @@ func TestG1AnApproverReadsARecordAndAReaderCannotSpreadIt(t *testing.T) {
 	approver, key := requireApprover(port), anyKey()
 	relay := propose(port, "admin relay add port.far --replace port.relay-0 --key "+key)
 	retire := propose(port, "member retire port")
-	approver.Expect("admin log port --waiting", 0, "record 1, retiring", "removes relay port.relay-0",
+	approver.Expect("admin log port --waiting", 0, "record 2, retiring", "removes relay port.relay-0",
 		"adds relay port.far with key "+key)
 	port.Expect("admin approve port "+retire+" --withdraw", 0)
 	for _, number := range []string{relay, retire} {

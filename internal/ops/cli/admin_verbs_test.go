@@ -147,6 +147,7 @@ func commonVerbs(port, bank *testnet.Operator) []verb {
 		{"admin peer resume port bank", 1, ""},
 		{trust + validatorsOf(bank, "bank"), 1, trust + anyKey()},
 		{"member accept port --endorsers bank --need 1", 1, ""},
+		{"member endorse port bank", 1, ""},
 		{"member endorse port bank --withdraw", 1, ""},
 		{"admin relay add loose", 1, "admin relay add loose --key " + anyKey()},
 		{"admin relay remove loose", 1, ""},

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -39,8 +38,8 @@ func (s *session) announceApprovers(ctx context.Context, ledger string) error {
 	case s.network.Member(ledger) == nil, err == nil && len(current.Handovers) == 0:
 		return nil
 	case isRevoked || !netfile.Has(s.layout().RecordKey(ledger)):
-		s.result.Next = strings.TrimSuffix(fmt.Sprintf("have an admin with the record key run `ferry member publish "+
-			"%s`, so that peers learn of this; %s", ledger, s.result.Next), "; ")
+		s.result.Details["unpublished"] = fmt.Sprintf("peers learn of this once an admin with the record key runs "+
+			"`ferry member publish %s`", ledger)
 		return nil
 	}
 	return s.publish(ctx, ledger, "name the admins in the record", func(*draftRecord) error { return nil })

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/member"
@@ -68,7 +67,7 @@ func TestG1APeerThatWasDownFollowsAChangeOfEveryAdmin(t *testing.T) {
 		o.Must(identity.WriteSecret(former[len(former)-1], []byte(readFile(o, o.Layout.AdminKey("port")))))
 	}
 	withApproval(port, approver, "admin rekey port", "name the admins in the record final")
-	withApproval(approver, port, "admin rekey port", "with the record key run `ferry member publish port`")
+	withApproval(approver, port, "admin rekey port", "with the record key runs `ferry member publish port`")
 	port.Eventually("doctor", "unnamed admins")
 	port.Expect("member publish port", 0, "record: 3")
 	bank.Start("bank.node0")
@@ -94,14 +93,14 @@ func TestG1AMemberWithApprovalsReplacesALostRecordKey(t *testing.T) {
 	bank.Eventually("admin show bank", "port.relay-1")
 }
 
+func upgraded(o *testnet.Operator, ledger string) {
+	o.Expect("admin upgrade "+ledger, 0)
+	o.Eventually("admin upgrade "+ledger, "already so")
+}
+
 func TestG1ALedgerThatRequiredApprovalsBeforeItsUpgradeNamesItsAdmins(t *testing.T) {
-	port, bank := founded(t, func(part *netfile.Network) {
-		if l := part.Ledger("port"); l != nil {
-			l.Rules = registry.GuardedRules - 1
-		}
-	})
-	port.Start()
-	bank.Start()
+	port, bank := membersUnder(t, registry.GuardedRules-1)
+	upgraded(bank, "bank")
 	approver := requireApprover(port)
 	withApproval(port, approver, "admin relay add port.relay-1")
 	withApproval(port, approver, "admin upgrade port")
@@ -113,16 +112,11 @@ func TestG1ALedgerThatRequiredApprovalsBeforeItsUpgradeNamesItsAdmins(t *testing
 }
 
 func TestG1APeerUnderEarlierRulesTakesRecordsThatNameAdmins(t *testing.T) {
-	port, bank := founded(t, func(part *netfile.Network) {
-		if l := part.Ledger("bank"); l != nil {
-			l.Rules = registry.GuardedRules - 1
-		}
-	})
-	port.Start()
-	bank.Start()
+	port, bank := membersUnder(t, registry.GuardedRules-1)
+	upgraded(port, "port")
 	withApproval(port, requireApprover(port), "admin relay add port.relay-1")
 	bank.Eventually("admin show bank", "port.relay-1")
-	if bank.Expect("admin upgrade bank", 0); !isRefused(port) {
+	if upgraded(bank, "bank"); !isRefused(port) {
 		t.Error("after its upgrade bank asks for no approvals")
 	}
 }

@@ -163,10 +163,10 @@ They cannot change or bring back a member that your ledger has ever had.`,
 			change = fmt.Sprintf("admit newcomers endorsed by %d of %s", chosen.Need, endorsers)
 		}
 		return s.on(args[0], change, func(client *admin.Admin) (uint64, error) {
-			if !*off {
-				chosen.Accept = client.Ledger.Terms
-			}
 			return client.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+				if !*off {
+					chosen.Accept = client.Accepts(r)
+				}
 				if r.Versions.Rules < registry.EndorserRules && !*off {
 					return registry.Change{}, hint.Next(
 						fmt.Errorf("endorsers need rules %d, which %s does not have", registry.EndorserRules, args[0]),

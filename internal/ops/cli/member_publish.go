@@ -180,6 +180,9 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 	if held != nil {
 		next.Standing = held.Standing
 	}
+	if terms, has := admin.PublishedTerms(held); has && len(next.Ledgers) > 0 {
+		next.Ledgers[0].Terms = terms
+	}
 	// A thief of the former key may have written the endorsements.
 	if held != nil && held.Key == identity.Public(key) {
 		next.Appendix = held.Appendix()

@@ -11,7 +11,7 @@ func TestG1EveryKindOfChangeHasASubject(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[registry.Change]()) {
 		var change registry.Change
 		switch value := reflect.ValueOf(&change).Elem().FieldByIndex(field.Index); {
-		case field.Name == "Basis" || field.Name == "Approves":
+		case field.Name == "Basis", field.Name == "Approves", field.Name == "Consent", field.Name == "Handover":
 			continue
 		case value.Kind() == reflect.Pointer:
 			value.Set(reflect.New(field.Type.Elem()))

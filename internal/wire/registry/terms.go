@@ -75,6 +75,14 @@ type term struct {
 	value, least, most uint64
 }
 
+// AtLeast returns the higher of each term.
+func (t Terms) AtLeast(other Terms) Terms {
+	for i, term := range t.fields() {
+		*term = max(*term, *other.fields()[i])
+	}
+	return t
+}
+
 func (t Terms) list() []term {
 	return []term{
 		{"segment_bytes", t.SegmentBytes, limit.LeastSegmentBytes, limit.SegmentBytes},
