@@ -273,6 +273,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [history-is-served-with-a-former-root](history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
 - [hole-fails-later-listings](hole-fails-later-listings.md): A hole failed listings that began long after it.
 - [hole-replaces-a-sound-block](hole-replaces-a-sound-block.md): A hole took the place of a sound block.
+- [honest-newcomer-is-frozen-by-stale-terms](honest-newcomer-is-frozen-by-stale-terms.md): An edit of `terms` had an honest newcomer frozen.
 - [hung-archive-blocks-start](hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
@@ -403,6 +404,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-an-order](new-disks-forget-an-order.md): A member that replaced its disks forgot another ledger's order.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
+- [new-network-file-lacks-the-new-gateway](new-network-file-lacks-the-new-gateway.md): The "new network file" lacked the new gateway.
 - [new-network-repeats-webhook-ids](new-network-repeats-webhook-ids.md): A new network repeated a pilot's webhook IDs.
 - [new-node-key-and-no-index-lose-history](new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
 - [new-proofs-need-old-objects](new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
@@ -547,7 +549,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rebuilt-node-cannot-return-to-its-bucket](rebuilt-node-cannot-return-to-its-bucket.md): A node from its kit never signed once off-site blocks were back.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
-- [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals do not cover whoever has a member's record key.
+- [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals did not cover whoever had a member's record key.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [reentered-key-jams-its-pair](reentered-key-jams-its-pair.md): A row that was entered again jammed its pair, or lost its follow-up payment.

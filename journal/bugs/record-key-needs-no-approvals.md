@@ -1,13 +1,13 @@
-# Approvals do not cover whoever has a member's record key
+# Approvals did not cover whoever had a member's record key
 
-This is open. A model that listed the known bugs named it from the manual, and `TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals` shows it. Peers know a member by that one key, and do not know its admins.
+A model that listed the known bugs named it from the manual. With that one key, anyone could give peers false addresses, a retirement, an endorsement or a settlement, however many admins the member required.
 
-Three designs were weighed, and none was built.
+**Cause.** Peers knew a member by that key, and did not know its admins.
 
-| Design | What stands in its way |
-|---|---|
-| Take a record only with a proof that its own ledger has it | A record is how peers find that ledger, and a member with only relays has none. A settlement is signed when the ledger is gone. |
-| Have a node ask the member's ledger before it takes a record | The thief need only offer the record while that ledger is out of reach, or to a node of the fifth release. To refuse it then would strand a member that has moved. |
-| Have a record name its approvers, and the next one carry their signatures | This would work. But the fifth release refuses a record or a settlement with any byte more, so each would need two forms for as long as one member runs it. Every change of admins would also have to publish a record. |
+**Fix.** Under rules 8 a record names the admins, and the next record and any settlement need their consents. [Approvers in records](../record-approvers.md) has the design, and what is left.
 
-The third is the one to build, with a new format of records.
+**Cost.** A record grows by about 500 bytes for three admins, and by 450 for each of their last seven changes. A peer checks a signature for each needed admin. `key require` needs the record key.
+A gone member's admins each run `settlement approve`. Two changes of admins can no longer wait at once.
+
+**Tests.** `TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals`, `TestG1ARecordKeyAloneSettlesForNoMemberThatRequiresApprovals` and the others in their file,
+`TestG1ARecordNeedsTheConsentOfThoseWhomTheLastOneNames`, and the story "named admins".

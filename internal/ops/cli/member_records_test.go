@@ -180,3 +180,15 @@ func TestExportHasRelaysWhoseKeysHaveMoved(t *testing.T) {
 	port.Expect("member export "+file+" --keys "+adminKeyOnly(port, "port"), 0, "1 ledger and 1 relay")
 	port.Expect("validate "+file, 0, "port.relay-0")
 }
+
+func TestAnAppThatGetsWhatTheCommandsNameFollowsAChangeOfGateways(t *testing.T) {
+	port, app := soleMember(t), testnet.New(t)
+	records := netfile.RecordsDir(port.Layout.File)
+	port.Expect("admin gateway add port port.door "+spareAddress(port), 0, records)
+	port.Expect("admin gateway remove port port.gateway0", 0, records)
+	app.Must(os.WriteFile(app.Layout.File, []byte(readFile(port, port.Layout.File)), 0o600))
+	app.Must(os.CopyFS(netfile.RecordsDir(app.Layout.File), os.DirFS(records)))
+	if gateways := app.Network().Ledger("port").Gateways; len(gateways) != 1 || gateways[0].Name != "port.door" {
+		t.Errorf("the app has the gateways %v", gateways)
+	}
+}
