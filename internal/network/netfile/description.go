@@ -55,6 +55,13 @@ func readPart(record *member.Record) (*Network, error) {
 	return part, part.CheckPart(record.Name)
 }
 
+// ShowsArchive reports whether a record has its ledger's archive, as those of release 0.4.0 and earlier ones do.
+func ShowsArchive(record *member.Record) bool {
+	var described Network
+	return toml.Unmarshal(record.Description, &described) == nil && len(described.Ledgers) > 0 &&
+		described.Ledgers[0].Archive != "" && described.Ledgers[0].Archive != WithheldArchive
+}
+
 // measure stops at the first syntax error, as the decoder will.
 func measure(text []byte) (terms, keyNames int) {
 	names := map[string]bool{}

@@ -14,18 +14,33 @@ import (
 
 // Successors returns the ledger's validators with new keys in place of some, or of all if replace is
 // zero. Each new key is stored beside the one that it replaces, which must be on this machine.
-func (a *Admin) Successors(current *registry.Registry, replace int) (_ []identity.PublicKey, err error) {
+func (a *Admin) Successors(current *registry.Registry, replace int) ([]identity.PublicKey, error) {
 	validators := ValidatorsOf(current)
 	if replace < 0 || replace > len(validators) {
 		return nil, fmt.Errorf("cannot replace %d of the %d validators of ledger %s", replace, len(validators),
 			a.Ledger.Name)
 	}
 	for i := range cmp.Or(replace, len(validators)) {
-		if validators[i], err = a.layout.Successor(a.Ledger, validators[i]); err != nil {
-			return nil, err
+		next, err := a.layout.Successor(a.Ledger, validators[i])
+		if err != nil {
+			return nil, a.DeleteUnsent(err, validators[:i])
 		}
+		validators[i] = next
 	}
 	return validators, nil
+}
+
+// DeleteUnsent deletes the keys that were made for a rotation, if that has failed before it was sent.
+func (a *Admin) DeleteUnsent(failure error, made []identity.PublicKey) error {
+	if failure == nil {
+		return nil
+	}
+	for _, key := range made {
+		if _, err := a.layout.DeleteValidator(a.Ledger, key, false); err != nil {
+			return fmt.Errorf("%w; the unused key %s is left: %w", failure, key, err)
+		}
+	}
+	return failure
 }
 
 // Rotate hands the ledger to new validators (R14), unless the present ones are not those of the registry given.

@@ -62,6 +62,7 @@ Each node also deletes its own, unless its keys are read-only.`,
 				})
 				if validators == nil {
 					validators, err = client.Successors(current, *replace)
+					defer func() { err = client.DeleteUnsent(err, admin.Without(validators, former)) }()
 				}
 				if errors.Is(err, netfile.ErrKeyElsewhere) {
 					err = hint.Next(err, "run `ferry member key NODE` where each node runs, and give the whole new "+

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
@@ -115,5 +116,20 @@ func TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt(t *testing.T) 
 	}
 	if lagging := result.Details.NotYetAt; !slices.Equal(lagging, []string{"customs"}) {
 		t.Errorf("with no relay, the peers that lack the rotation are %v", lagging)
+	}
+}
+
+func TestARotationThatIsNeverSentLeavesNoKeys(t *testing.T) {
+	o := soleMember(t, "--engine", "comet")
+	keys := func() []string {
+		files, _ := filepath.Glob(filepath.Join(o.Layout.ProcessKeys("port.node*"), "validators", "*.key"))
+		return files
+	}
+	o.Stop("port.node3")
+	o.Must(os.RemoveAll(o.Layout.SigningKeys(o.Network().Ledger("port"), 3)))
+	before := keys()
+	o.Expect("admin rotate port", 1, "runs elsewhere")
+	if after := keys(); len(before) != 3 || !slices.Equal(after, before) {
+		t.Errorf("it had the keys %v, and has %v", before, after)
 	}
 }

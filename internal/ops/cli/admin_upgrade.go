@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -53,6 +55,9 @@ func (a *app) upgradeCommand() *cobra.Command {
 				return client.CancelUpgrade(ctx)
 			})
 		}
+		if err := s.withdrawArchive(ctx, args[0]); err != nil {
+			return err
+		}
 		return s.on(args[0], "upgrade", func(client *admin.Admin) (uint64, error) {
 			plan, height, err := client.Upgrade(ctx, request)
 			s.result.Details["versions"] = plan.Versions
@@ -65,6 +70,22 @@ func (a *app) upgradeCommand() *cobra.Command {
 			return height, adviseUpgrade(err, args[0])
 		})
 	})
+}
+
+// withdrawArchive replaces a record of an early release, if that shows anyone where the archive is.
+func (s *session) withdrawArchive(ctx context.Context, ledger string) error {
+	if s.network.Member(ledger) == nil {
+		return nil
+	}
+	held, err := s.heldRecord(ctx, ledger)
+	if err != nil || !netfile.ShowsArchive(held) {
+		return err
+	} else if !netfile.Has(s.layout().RecordKey(ledger)) {
+		s.result.Details["unpublished"] = fmt.Sprintf("its record shows the archive's address until an admin with the "+
+			"record key runs `ferry member publish %s`", ledger)
+		return nil
+	}
+	return s.publish(ctx, ledger, "take the archive out of the record", func(*draftRecord) error { return nil })
 }
 
 func adviseUpgrade(err error, ledger string) error {

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -103,12 +101,11 @@ func strangerSees(t *testing.T, o *testnet.Operator, place string) bool {
 	return bytes.Contains(netfile.Kept(stranger.Layout.File, "port").Description, []byte(place))
 }
 
-func TestAnEarlyRecordShowsNoStrangerTheArchive(t *testing.T) {
-	var wrong error
-	if o, place := withArchiveInRecord(t); strangerSees(t, o, place) {
-		wrong = errors.New("a stranger has fetched the archive's address")
+func TestAnUpgradeReplacesARecordThatShowsTheArchive(t *testing.T) {
+	o, place := withArchiveInRecord(t)
+	if o.Expect("admin upgrade port", 0, "take the archive out"); strangerSees(t, o, place) {
+		t.Error("a stranger has fetched the archive's address")
 	}
-	openbug.Shows(t, "A record from an early release shows anyone the archive's address", wrong)
 }
 
 func TestPublishingReplacesARecordThatShowsTheArchive(t *testing.T) {

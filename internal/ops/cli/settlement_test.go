@@ -94,3 +94,11 @@ func TestTraceDoesNotSayThatAGoneLedgerDecidedACall(t *testing.T) {
 		t.Errorf("only the saving and the settling are known, but the trace is:\n%s", trace)
 	}
 }
+
+func TestVerifyReadsASettlementThatAnOutcomeDoesNotNeed(t *testing.T) {
+	o, proof := testnet.Running(t), filepath.Join(t.TempDir(), "proof")
+	o.Succeeds("call port/echo customs/echo --key payment", "executed")
+	o.Succeeds("proof port/echo payment --out " + proof)
+	o.Expect("verify "+proof, 0)
+	o.Expect("verify "+proof+" --settlement "+proof+".missing", 1, "proof.missing")
+}

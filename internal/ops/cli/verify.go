@@ -143,10 +143,8 @@ func (a *app) verifyCommand() *cobra.Command {
 		if result.Documents, err = outcomeDocuments(cmd, &untrusted, proven); err != nil {
 			return err
 		}
-		if proven.Agreed {
-			if result.Note, err = checkAgreement(cmd, network, source.Name, &proven.Outcome); err != nil {
-				return err
-			}
+		if result.Note, err = checkAgreement(cmd, network, source.Name, &proven.Outcome); err != nil {
+			return err
 		}
 		return Print(cmd, result, result.write)
 	})

@@ -23,6 +23,10 @@ func addSettlementFlags(cmd *cobra.Command) {
 // checkAgreement returns a note on who vouches for an outcome from a settlement. A survivor's admins choose whose key
 // their ledger takes for the gone member's, so only a signature under the key that the reader knows shows an agreement.
 func checkAgreement(cmd *cobra.Command, network *netfile.Network, source string, o *event.Outcome) (string, error) {
+	path, _ := cmd.Flags().GetString(settlementFlag)
+	if !o.Agreed && path == "" {
+		return "", nil
+	}
 	if trusts, _ := cmd.Flags().GetBool(trustSurvivor); trusts && !cmd.Flags().Changed(settlementFlag) {
 		return "the admins of " + source + " entered this outcome; it proves neither what the destination did, " +
 			"nor that its admin agreed", nil
@@ -31,13 +35,14 @@ func checkAgreement(cmd *cobra.Command, network *netfile.Network, source string,
 		return "", hint.Next(fmt.Errorf("NOT proven: %w", why),
 			"give the signed file with --%s, or take the word of %s with --%s", settlementFlag, source, trustSurvivor)
 	}
-	path, _ := cmd.Flags().GetString(settlementFlag)
 	if path == "" {
 		return notProven(fmt.Errorf("the admins of %s entered this outcome from a settlement", source))
 	}
 	_, s, err := readSettlement(network, []string{source, path}, func(s *admin.Settlement) string { return s.Ledger })
 	if err != nil {
 		return "", err
+	} else if !o.Agreed {
+		return "the ledgers themselves decided this call, so the settlement has no part in it", nil
 	}
 	gone, err := findLedger(network, s.Gone)
 	if err != nil {

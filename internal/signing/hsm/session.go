@@ -68,6 +68,13 @@ func (t *Token) logIn() error {
 	if err != nil {
 		return fmt.Errorf("--token %s: %w", t.config.Label, err)
 	}
+	if info, err := t.module.GetTokenInfo(slot); err != nil {
+		return fmt.Errorf("--token %s: %w", t.config.Label, err)
+	} else if info.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0 {
+		// Each signer of a token tries a wrong PIN once, and several together would lock it.
+		return fmt.Errorf("--token %s: one more wrong PIN would lock it, so none is tried: log in once with its "+
+			"vendor's tool", t.config.Label)
+	}
 	if err := t.showPIN(); err != nil {
 		return fmt.Errorf("--pin-file %s: %w", t.config.PINFile, err)
 	}
