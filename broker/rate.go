@@ -23,8 +23,13 @@ const (
 
 func (b *Block) overRate(r *peerRoutes) bool { return !b.rehearsal && r.paidUntilUs > b.nowMs*1000 }
 
-// PaidUntilMs is the time before which no block takes a delivery from a registered peer.
-func (v *View) PaidUntilMs(peer string) int64 { return (v.routesWith(peer).paidUntilUs + 999) / 1000 }
+// PaidUntilMs is the time before which no block takes a delivery from a peer.
+func (v *View) PaidUntilMs(peer string) int64 {
+	if r := v.routesWith(peer); r != nil {
+		return (r.paidUntilUs + 999) / 1000
+	}
+	return 0
+}
 
 func (b *Block) chargeRate(r *peerRoutes, taken []arrival, attestedMs int64) {
 	size := b.intake.rotationBytes

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +62,21 @@ type shares struct {
 	historyReads chan struct{}
 	// reads has one for each of its reads in turn, and archiveReads for each look-up that waits for the archive.
 	reads, archiveReads chan struct{}
+	// queries has one for each of its queries at the ledger, and inboxReads for each read that its workers need.
+	queries, inboxReads chan struct{}
+	lookups             sharedLookups
+	// memory is its part of the gateway's, and roomLine has a value while one of its requests looks for room there.
+	memory   quota.Holdings
+	roomLine chan struct{}
+}
+
+func newShares() *shares {
+	turns := func(count int) chan struct{} { return make(chan struct{}, count) }
+	return &shares{
+		historyReads: turns(maxHistoryReads), reads: turns(maxTokenReads), archiveReads: turns(maxTokenArchiveReads),
+		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2), roomLine: turns(1),
+		lookups: sharedLookups{slots: turns(lookupReads)},
+	}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -76,10 +90,7 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	for _, token := range r.Tokens {
 		t := next.grants[token.Credential()]
 		if t == nil {
-			t = &grant{ledger: g.name, services: map[string]bool{}, readOnly: token.ReadOnly, shares: &shares{
-				historyReads: make(chan struct{}, maxHistoryReads), reads: make(chan struct{}, maxTokenReads),
-				archiveReads: make(chan struct{}, maxTokenArchiveReads),
-			}}
+			t = &grant{ledger: g.name, services: map[string]bool{}, readOnly: token.ReadOnly, shares: newShares()}
 			t.held.Token = txn.TokenIDOf(token.Hash)
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Credential()] = t
@@ -278,18 +289,4 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 		t = t.endingWith(caller)
 	}
 	return t, nil
-}
-
-type controllerKey struct{}
-
-// withInterrupt lets a handler call interrupt.
-func withInterrupt(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
-	})
-}
-
-// interrupt fails a Receive in progress, which the end of a context does not.
-func interrupt(ctx context.Context) {
-	_ = ctx.Value(controllerKey{}).(*http.ResponseController).SetReadDeadline(time.Unix(1, 0))
 }

@@ -96,7 +96,8 @@ func (g *gateway) blockTime(ctx context.Context, height uint64) (int64, error) {
 	}
 	block, err := g.feed.Await(ctx, height)
 	if err == nil && block == nil {
-		err = g.history(ctx, &ledgerv1.FollowRequest{From: height, To: height}, func(old *ledgerv1.Block) error {
+		req := &ledgerv1.FollowRequest{From: height, To: height}
+		err = g.history(ctx, g.fetchEach, req, func(old *ledgerv1.Block) error {
 			block = old
 			return nil
 		})

@@ -13,6 +13,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/attest/comet"
@@ -46,12 +47,10 @@ func (n nodeAt) Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsR
 // asAnyService returns the context of a request whose token covers every service.
 func asAnyService(t *testing.T, g *gateway) context.Context {
 	g.access.Store(&access{})
-	return context.WithValue(t.Context(), grantKey{}, &grant{
-		ledger: g.name, all: true, life: t.Context(), shares: &shares{
-			historyReads: make(chan struct{}, 1),
-			reads:        make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
-		},
-	})
+	own := &grant{ledger: g.name, all: true, life: t.Context(), shares: newShares()}
+	own.historyReads = make(chan struct{}, 1)
+	ctx := context.WithValue(t.Context(), holderKey{}, &quota.Holder{Memory: &g.memory, Token: &own.memory})
+	return context.WithValue(ctx, grantKey{}, own)
 }
 
 func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {

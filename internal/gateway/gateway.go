@@ -97,18 +97,21 @@ type gateway struct {
 	access                   atomic.Pointer[access]
 	requests, waits, uploads quota.Allowance
 	awaited                  quota.Allowance
+	memory                   quota.Memory
 	leveling                 leveling
 	expiry                   expiry
 	logins                   *login.Checker
 	submitter                *submit.Submitter
 	feed                     *feed.Feed
-	replay                   *feed.Replay
+	replay, logs             *feed.Replay
 	waiters                  *await.Waiters
 	verdicts                 await.Verdicts
 	lookups                  *lookups
 	offers                   *offer.Server
 	documents                *documents.Keeper
 	queries                  queryTurns
+	// fetches has a value for each read of old blocks on the link to the ledger, and inboxReads for each of workers.
+	fetches, inboxReads chan struct{}
 	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
 }
@@ -124,7 +127,8 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	if cfg.Explain != nil {
 		g.explain = cfg.Explain
 	}
-	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
+	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(g.fetchEach, replayBytes)
+	g.logs = feed.NewReplay(g.fetchEach, 0)
 	g.verdicts.Follow = g.followReceipts
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
 	g.documents = documents.New(forDocuments{g, new(submit.Usage)}, documents.Config{
@@ -132,7 +136,8 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		Metrics: cfg.Metrics,
 	})
 	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
-	g.awaited.Limit = maxAwaitedBytes
+	g.awaited.Limit, g.memory.Limit = maxAwaitedBytes, maxHeldBytes
+	g.fetches, g.inboxReads = make(chan struct{}, maxFetches), make(chan struct{}, maxInboxReads)
 	return g
 }
 
@@ -170,7 +175,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: log, Metrics: cfg.Metrics,
 	})
 
-	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
+	services := connect.NewServer(g.admit, g.withMemory, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 	ferryv1connect.RegisterDocumentServiceHandler(services, g.documents)
 
@@ -178,7 +183,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.life = running
 	wrap := func(api http.Handler) http.Handler {
 		api = g.logins.WithCertificates(documents.WithPlainHTTP(services, api))
-		return withInterrupt(g.offers.WithArrivals(quota.WithUploads(&g.uploads, api)))
+		return withWire(g.offers.WithArrivals(quota.WithUploads(&g.uploads, api)))
 	}
 	group.Go(func() error { g.logins.Run(running); return nil })
 	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (g *gateway) oldBlocks(
 			return stopped
 		})
 		switch {
-		case err != nil && stopped == nil && gap > 0:
+		case err != nil && stopped == nil && gap > 0 && !errors.Is(err, errNoRoom):
 			gap = 0 // The block that cannot be read may be one that is not wanted.
 		case err != nil:
 			return 0, err
@@ -118,13 +119,15 @@ func (g *gateway) beginHistoryRead(ctx context.Context) (done func(), err error)
 	return done, nil
 }
 
-func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
+func (g *gateway) history(
+	ctx context.Context, follow feed.FollowFunc, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error,
+) error {
 	done, err := g.beginHistoryRead(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	return g.followOld(ctx, g.ledger.Follow, req, visit)
+	return g.followOld(ctx, follow, req, visit)
 }
 
 // followOld reads blocks from the ledger, for a caller that has a turn.

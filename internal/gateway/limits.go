@@ -20,13 +20,20 @@ const (
 	// maxAwaitedBytes bounds what call streams hold for the calls whose records they are to send. One token may have
 	// half.
 	maxAwaitedBytes = 256 << 20
-	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
-	// link to the ledger carries, and megabytes of buffer, for as long as its app does not read.
+	// maxHeldBytes is the gateway's account of memory, for blocks that requests read and answers on their way out.
+	maxHeldBytes = 256 << 20
+	// replayBytes of old blocks are kept for streams that need the same ones.
+	replayBytes = 128 << 20
+	// maxHistoryReads bounds one token's requests that are reading old blocks, and maxFetches the reads of all that are
+	// at the ledger. Each of those takes one of the 1,024 calls that the link to a node carries.
 	maxHistoryReads = 32
-	// maxServiceQueries bounds one service's queries at the ledger, and maxQueries all. Each takes one of those calls
-	// too, while it waits for its service's others.
+	maxFetches      = 2 * maxHistoryReads
+	// maxInboxReads bounds the reads for workers' streams, which take such calls too. One token may have half.
+	maxInboxReads = 64
+	// maxServiceQueries bounds one service's queries at the ledger, and maxQueries all. One token may have half. Each
+	// takes one of those calls too, while it waits for its service's others.
 	maxServiceQueries = 64
-	maxQueries        = 512
+	maxQueries        = 256
 	// maxTokenReads bounds one token's look-ups that share no read, with its reads of pairs, and maxReads those of all.
 	// Each takes one of those calls too, for as long as the archive or a busy node takes to answer.
 	maxTokenReads = 64

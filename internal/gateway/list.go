@@ -43,6 +43,7 @@ type page struct {
 	// lastHeight is the last block that was read, and lastMs the time at which it counts.
 	lastHeight uint64
 	lastMs     int64
+	lastMark   string
 	// bytes is the size of the calls so far.
 	bytes int
 }
@@ -82,13 +83,20 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		}
 		return p.add(ctx, block)
 	}
-	for from := p.start.Height; from <= height && err == nil; {
-		from, err = g.oldBlocks(ctx, p.follow, wanted, from, height, add)
-	}
+	err = inRoom(ctx, func() (err error) {
+		for from := max(p.start.Height, p.lastHeight+1); from <= height && err == nil; {
+			from, err = g.oldBlocks(ctx, p.follow, wanted, from, height, add)
+		}
+		if errors.Is(err, errNoRoom) && len(p.res.Calls) > 0 { // It must not wait with those in hand.
+			p.res.Next = &ferryv1.Cursor{Height: p.lastHeight + 1, Mark: p.lastMark}
+			return errPageEnds
+		}
+		return err
+	})
 	switch {
 	case err == nil, errors.Is(err, errPageEnds):
 		return p.res, nil
-	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+	case errors.Is(ctx.Err(), context.DeadlineExceeded) && !errors.Is(err, errNoRoom):
 		return nil, cause.Error(cause.Unavailable(fmt.Sprintf(
 			"ledger %s has not given the page's blocks within %v", g.name, g.pageWait)))
 	}
@@ -103,7 +111,7 @@ func (p *page) follow(
 		req = proto.CloneOf(req)
 		req.Sections = append(req.Sections, ledgerv1.Section_SECTION_NOTICES)
 	}
-	return p.ledger.Follow(ctx, req, visit)
+	return p.fetchEach(ctx, req, visit)
 }
 
 func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
@@ -178,6 +186,7 @@ func (p *page) enter(ctx context.Context, block *ledgerv1.Block) (err error) {
 		})
 	}
 	p.lastHeight, p.lastMs = block.Height, max(p.lastMs, block.TimeUnixMs)
+	p.lastMark = p.mark(block.Height, block.TimeUnixMs)
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -23,7 +24,8 @@ type logStream struct {
 	out      ferryv1connect.GatewayServiceLogsServerStream
 	service  string
 	encoding ferryv1.Encoding
-	start    *ferryv1.Cursor
+	// start is the last cursor that was sent.
+	start *ferryv1.Cursor
 	// last is the last block of the present read.
 	last uint64
 }
@@ -42,14 +44,22 @@ func (g *gateway) Logs(
 	}
 	s := logStream{gateway: g, out: out, service: service.Name, encoding: req.Encoding, start: start}
 	err = out.Send(&ferryv1.LogsResponse{Cursor: start})
-	for from := start.Height; err == nil; from = s.last + 1 {
-		if _, err = g.feed.Await(ctx, from); err == nil {
-			s.last = min(max(g.feed.Height(), from), from+logBlocks-1)
-			sections := []ledgerv1.Section{ledgerv1.Section_SECTION_LOGS}
-			err = g.history(ctx, &ledgerv1.FollowRequest{From: from, To: s.last, Sections: sections}, s.send)
-		}
+	blocks := g.logs.NewReader(holdFor)
+	for err == nil {
+		err = inRoom(ctx, func() error { return s.read(ctx, blocks) })
 	}
 	return err
+}
+
+// read goes on from the last cursor that was sent.
+func (s *logStream) read(ctx context.Context, blocks *feed.Reader) error {
+	from := s.start.Height
+	if _, err := s.feed.Await(ctx, from); err != nil {
+		return err
+	}
+	s.last = min(max(s.feed.Height(), from), from+logBlocks-1)
+	sections := []ledgerv1.Section{ledgerv1.Section_SECTION_LOGS}
+	return s.history(ctx, blocks.Follow, &ledgerv1.FollowRequest{From: from, To: s.last, Sections: sections}, s.send)
 }
 
 // render gives a log as text if its JSON value would not fit a response.
@@ -70,7 +80,11 @@ func (s *logStream) send(block *ledgerv1.Block) error {
 		next.Mark = s.mark(block.Height, block.TimeUnixMs)
 		res := &ferryv1.LogsResponse{Height: block.Height, TimeUnixMs: block.TimeUnixMs, Logs: logs, Cursor: next}
 		logs, size = nil, 0
-		return s.out.Send(res)
+		err := s.out.Send(res)
+		if err == nil {
+			s.start = next
+		}
+		return err
 	}
 	for e, err := range event.Logs(block.Logs) {
 		if err != nil {

@@ -15,19 +15,21 @@ import (
 )
 
 const (
-	// lookupReads is how many shared reads may be in flight. Look-ups that come meanwhile join the next.
+	// lookupReads is how many of a token's shared reads may be in flight. Look-ups that come meanwhile join the next.
 	lookupReads = 4
 	// lookupCalls keeps a read of the largest results within what a ledger answers.
 	lookupCalls = 60
 )
 
-// lookups lets concurrent look-ups by key share a request to the ledger, which costs far more than
-// the records in it. A look-up that comes alone waits for nothing.
-type lookups struct {
+// lookups are the turns of all tokens. alone has a value for each read in turn, and archived for those of them that wait
+// for the archive.
+type lookups struct{ alone, archived chan struct{} }
+
+// sharedLookups lets a token's concurrent look-ups by key share a request to the ledger, which costs far more than
+// the records in it. A look-up that comes alone waits for nothing, and none waits for another token's large blocks.
+type sharedLookups struct {
 	slots chan struct{}
-	// alone has a value for each read in turn, and archived for those of them that wait for the archive.
-	alone, archived chan struct{}
-	mu              sync.Mutex
+	mu    sync.Mutex
 	// next is the read that has not begun, if there is one with room.
 	next *sharedRead
 }
@@ -42,10 +44,7 @@ type sharedRead struct {
 }
 
 func newLookups() *lookups {
-	return &lookups{
-		slots: make(chan struct{}, lookupReads), alone: make(chan struct{}, maxReads),
-		archived: make(chan struct{}, maxReads/2),
-	}
+	return &lookups{alone: make(chan struct{}, maxReads), archived: make(chan struct{}, maxReads/2)}
 }
 
 // lookup returns a call's record, and the height that it was read at.
@@ -57,7 +56,7 @@ func (g *gateway) lookup(
 	// What might fail or wait on its own account must not take others with it.
 	alone := ref.Pair != nil || minHeight > g.feed.Height() || g.mayBeSearchedFor(ref.Key)
 	if !alone {
-		r, place = g.share(ref)
+		r, place = g.share(&grantOf(ctx).lookups, ref)
 	}
 	// A read is refused whole, perhaps for another's call, such as one whose block is lost.
 	if alone || r.archived || len(r.req.Calls) > 1 && r.failure.GetRetry() == ferryv1.Retry_RETRY_NEVER {
@@ -123,8 +122,7 @@ func (g *gateway) mayBeSearchedFor(key string) bool {
 }
 
 // share returns a finished read that includes ref. The first to join a read makes it.
-func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
-	l := g.lookups
+func (g *gateway) share(l *sharedLookups, ref *ledgerv1.CallRef) (r *sharedRead, place int) {
 	l.mu.Lock()
 	if l.next == nil || len(l.next.req.Calls) == lookupCalls {
 		l.next = &sharedRead{done: make(chan struct{})}
@@ -141,16 +139,17 @@ func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
 	ctx, cancel := context.WithTimeout(g.life, readWait)
 	defer cancel()
 	defer close(r.done)
-	select {
-	case l.slots <- struct{}{}:
+	if awaitTurn(ctx, l.slots) {
 		defer func() { <-l.slots }()
-	case <-ctx.Done():
 	}
 	l.mu.Lock()
 	if l.next == r {
 		l.next = nil
 	}
 	l.mu.Unlock()
+	if awaitTurn(ctx, g.lookups.alone) {
+		defer func() { <-g.lookups.alone }()
+	}
 	r.res, r.failure = read(ctx, g, 0, g.lookupOnNodes(r), &r.req)
 	return r, 0
 }

@@ -34,7 +34,7 @@ func TestALostBlockFailsNoLookUpThatOnlySharesItsRead(t *testing.T) {
 	g.life = t.Context()
 	ctx := asAnyService(t, g)
 	for range lookupReads {
-		g.lookups.slots <- struct{}{}
+		grantOf(ctx).lookups.slots <- struct{}{}
 	}
 	var asking sync.WaitGroup
 	for i := range sharers {
@@ -47,13 +47,13 @@ func TestALostBlockFailsNoLookUpThatOnlySharesItsRead(t *testing.T) {
 		})
 	}
 	joined := func() bool {
-		g.lookups.mu.Lock()
-		defer g.lookups.mu.Unlock()
-		return g.lookups.next != nil && len(g.lookups.next.req.Calls) == sharers
+		grantOf(ctx).lookups.mu.Lock()
+		defer grantOf(ctx).lookups.mu.Unlock()
+		return grantOf(ctx).lookups.next != nil && len(grantOf(ctx).lookups.next.req.Calls) == sharers
 	}
 	for !joined() && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	<-g.lookups.slots
+	<-grantOf(ctx).lookups.slots
 	asking.Wait()
 }

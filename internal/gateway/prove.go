@@ -32,8 +32,8 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 	case found.Call.Stage != ferryv1.Stage_STAGE_SETTLED:
 		return nil, cause.ErrorForKey(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
 	}
-	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
-		exported, err := proof.Export(ctx, g.ledger, txn.AddressOf(found.Call.Pair.GetFrom()).Service, req.Key)
+	return g.export(ctx, func(ctx context.Context, source proof.Ledger) (*proof.Proof, error) {
+		exported, err := proof.Export(ctx, source, txn.AddressOf(found.Call.Pair.GetFrom()).Service, req.Key)
 		if err == nil && !req.WithParent {
 			exported.Parent = nil
 		}
@@ -62,14 +62,14 @@ func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (
 		Peer: caller.Ledger, Pair: route.Pair{From: caller.Service, To: service, Lane: uint8(pair.Lane)},
 		Index: req.Index,
 	}
-	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
-		return proof.ExportVerdict(ctx, g.ledger, call, req.Height)
+	return g.export(ctx, func(ctx context.Context, source proof.Ledger) (*proof.Proof, error) {
+		return proof.ExportVerdict(ctx, source, call, req.Height)
 	})
 }
 
 // export reads a proof from a finalized block, in one of the token's turns at the history.
 func (g *gateway) export(
-	ctx context.Context, prove func(context.Context) (*proof.Proof, error),
+	ctx context.Context, prove func(context.Context, proof.Ledger) (*proof.Proof, error),
 ) (*ferryv1.ProveResponse, error) {
 	done, err := g.beginHistoryRead(ctx)
 	if err != nil {
@@ -78,8 +78,16 @@ func (g *gateway) export(
 	defer done()
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	exported, err := prove(ctx)
-	if errors.Is(err, proof.ErrNoVerdict) {
+	var exported *proof.Proof
+	err = inRoom(ctx, func() (err error) {
+		source := g.newFetch(proofCopies)
+		defer source.release()
+		exported, err = prove(ctx, source)
+		return err
+	})
+	if errors.Is(err, errNoRoom) {
+		return nil, err
+	} else if errors.Is(err, proof.ErrNoVerdict) {
 		return nil, cause.Error(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", err))
 	} else if err != nil {
 		// The block exists, so this is the failure of a node which is down or behind.

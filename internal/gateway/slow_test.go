@@ -73,9 +73,10 @@ func linkTo(t *testing.T, g *gateway) *client.Link {
 	token := grantOf(asAnyService(t, g))
 	services := connect.NewServer(func(next connect.ServerFunc) connect.ServerFunc {
 		return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+			ctx = context.WithValue(ctx, wireKey{}, wire{})
 			return next(context.WithValue(ctx, grantKey{}, token), spec, stream)
 		}
-	})
+	}, g.withMemory)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {

@@ -37,6 +37,8 @@ type eventStream[Event, Item any] struct {
 	// pick returns the item for an event, and the size of its content.
 	pick func(e Event, position uint32) (*Item, int)
 	send func(block *ledgerv1.Block, items []*Item, next *ferryv1.Cursor) error
+	// forget lets go of the items so far, which share their blocks' memory.
+	forget func()
 }
 
 func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *ferryv1.Cursor) error {
@@ -48,16 +50,29 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 		return err
 	}
 	defer g.replay.Join()()
-	var items []*Item
+	old, cursor := g.replay.NewReader(holdFor), proto.CloneOf(start)
+	return inRoom(ctx, func() error { return s.sendFrom(ctx, g, old, cursor) })
+}
+
+// sendFrom moves the cursor on with each response.
+func (s *eventStream[Event, Item]) sendFrom(
+	ctx context.Context, g *gateway, old *feed.Reader, cursor *ferryv1.Cursor,
+) error {
+	start := proto.CloneOf(cursor)
+	defer s.forget()
 	visit := func(block *ledgerv1.Block) error {
+		var items []*Item
 		size := 0
 		flush := func(next *ferryv1.Cursor) error {
 			next.Mark = g.mark(block.Height, block.TimeUnixMs)
+			if err := s.send(block, items, next); err != nil {
+				return err
+			}
 			g.metrics.events.Add(float64(len(items)))
-			err := s.send(block, items, next)
-			clear(items)
-			items, size = items[:0], 0
-			return err
+			cursor.Height, cursor.Position = next.Height, next.Position
+			s.forget()
+			items, size = nil, 0
+			return nil
 		}
 		passed := uint32(0)
 		if block.Height == start.Height && start.Position > 0 {
@@ -84,8 +99,16 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 		}
 		return flush(&ferryv1.Cursor{Height: block.Height + 1})
 	}
-	old := g.replay.NewReader()
-	return g.blocks(ctx, start.Height, visit, func(from, to uint64) (uint64, error) {
+	// The feed may let go of a block while the stream waits for its app.
+	visitLive := func(block *ledgerv1.Block) error {
+		release, err := holdFor(ctx, block, s.section.Keeps(block, s.wanted.Services))
+		if err != nil {
+			return err
+		}
+		defer release()
+		return visit(block)
+	}
+	return g.blocks(ctx, start.Height, visitLive, func(from, to uint64) (uint64, error) {
 		// A position is checked against its block, even one that has nothing for this stream.
 		if from == start.Height && start.Position > 0 {
 			to = from
@@ -97,6 +120,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 // slab hands out values, and the names in them, from a few large allocations.
 type slab[T any] struct {
 	free  []T
+	made  int
 	names strings.Builder
 }
 
@@ -104,12 +128,15 @@ const slabItems = 64
 
 func (s *slab[T]) next() *T {
 	if len(s.free) == 0 {
-		s.free = make([]T, slabItems)
+		s.free = make([]T, min(max(s.made, 1), slabItems))
+		s.made += len(s.free)
 	}
 	item := &s.free[0]
 	s.free = s.free[1:]
 	return item
 }
+
+func (s *slab[T]) forget() { s.free, s.made = nil, 0 }
 
 // name returns `ledger/service`.
 func (s *slab[T]) name(ledger, service string) string {
@@ -176,6 +203,7 @@ func (g *gateway) Outcomes(
 	s := eventStream[event.Outcome, ferryv1.Outcome]{
 		wanted:  &ledgerv1.FindRequest{Services: slices.Compact(services)},
 		section: feed.Outcomes,
+		forget:  items.forget,
 		pick: func(e event.Outcome, position uint32) (*ferryv1.Outcome, int) {
 			item := items.next()
 			item.pair.From, item.pair.To, item.pair.Lane = items.name(g.name, e.Pair.From),
@@ -212,6 +240,7 @@ func (g *gateway) Verdicts(
 	s := eventStream[event.Verdict, ferryv1.Decision]{
 		wanted:  &ledgerv1.FindRequest{Incoming: true, Services: []string{service}},
 		section: feed.Verdicts,
+		forget:  items.forget,
 		pick: func(e event.Verdict, position uint32) (*ferryv1.Decision, int) {
 			item := items.next()
 			item.pair.From, item.pair.To, item.pair.Lane = items.name(e.Peer, e.Pair.From), to, uint32(e.Pair.Lane)

@@ -51,6 +51,41 @@ func readInTurn[Request any, Response interface{ GetHeight() uint64 }](
 	return read(ctx, g, minHeight, method, req)
 }
 
+// readForWorker is read for a stream of offers. That waits for as long as its turn takes, and for room to send them.
+func readForWorker[Request any, Response interface{ GetHeight() uint64 }](
+	ctx context.Context, g *gateway, minHeight uint64,
+	method func(context.Context, Request) (Response, error), req Request,
+) (res Response, _ *ferryv1.Failure) {
+	ended := func() *ferryv1.Failure { return cause.Unavailable("the request ended before its turn") }
+	own := grantOf(ctx).inboxReads
+	for {
+		if !awaitTurn(ctx, own) {
+			return res, ended()
+		} else if holderOf(ctx).HasRoom() {
+			break
+		}
+		if <-own; awaitRoom(ctx) != nil {
+			return res, ended()
+		}
+	}
+	defer func() { <-own }()
+	if !awaitTurn(ctx, g.inboxReads) {
+		return res, ended()
+	}
+	defer func() { <-g.inboxReads }()
+	return read(ctx, g, minHeight, method, req)
+}
+
+// awaitTurn puts a value in turns, unless ctx ends first.
+func awaitTurn(ctx context.Context, turns chan struct{}) bool {
+	select {
+	case turns <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // queryTurns makes queries queue at the gateway, where they hold up nothing else.
 type queryTurns struct {
 	all chan struct{}
@@ -61,5 +96,15 @@ type queryTurns struct {
 // beginQuery waits for one of a service's turns to run a query. Unless it fails, the caller must call done.
 func (g *gateway) beginQuery(ctx context.Context, service string) (done func(), failure *ferryv1.Failure) {
 	turns, _ := g.queries.byService.LoadOrStore(service, make(chan struct{}, maxServiceQueries))
-	return g.takeTurns(ctx, turns.(chan struct{}), g.queries.all, "queries", "service "+service)
+	serviceDone, failure := g.takeTurn(ctx, turns.(chan struct{}),
+		"too many queries of service "+service+" are in progress")
+	if failure != nil {
+		return nil, failure
+	}
+	tokenDone, failure := g.takeTurns(ctx, grantOf(ctx).queries, g.queries.all, "queries", "the token")
+	if failure != nil {
+		serviceDone()
+		return nil, failure
+	}
+	return func() { tokenDone(); serviceDone() }, nil
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
@@ -78,6 +79,42 @@ func TestOneTokensReadsLeaveTheLinkToTheLedgerFreeForOthers(t *testing.T) {
 			if node.most.Load() > linkCalls/2 || refused.Load() == 0 {
 				t.Errorf("%d reads waited at the node at once, and %d were told that the gateway is full",
 					node.most.Load(), refused.Load())
+			}
+		})
+	}
+}
+
+func (n *hungNode) Follow(
+	ctx context.Context, _ *ledgerv1.FollowRequest, _ ledgerv1connect.LedgerServiceFollowServerStream,
+) error {
+	return n.hang(ctx)
+}
+
+func (n *hungNode) Inbox(ctx context.Context, _ *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
+	return nil, n.hang(ctx)
+}
+
+func TestAllTokensStreamsTogetherLeaveTheLinkToTheLedgerFree(t *testing.T) {
+	t.Parallel()
+	const tokens = 1100
+	for name, ask := range map[string]func(context.Context, *gateway){
+		"old blocks": func(ctx context.Context, g *gateway) {
+			_ = g.history(ctx, g.fetchEach, &ledgerv1.FollowRequest{From: 1, To: 1}, nil)
+		},
+		"inboxes": func(ctx context.Context, g *gateway) { forWorkers{g}.Inbox(ctx, 0, new(ledgerv1.InboxRequest)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := &hungNode{}
+			g := gatewayOf(t, node)
+			var asking sync.WaitGroup
+			for range tokens {
+				ctx, cancel := context.WithTimeout(asAnyService(t, g), 2*time.Second)
+				defer cancel()
+				asking.Go(func() { ask(ctx, g) })
+			}
+			if asking.Wait(); node.most.Load() > 512 {
+				t.Errorf("%d reads waited at the node at once", node.most.Load())
 			}
 		})
 	}

@@ -47,20 +47,26 @@ func (g forWorkers) Service(name string) *registry.Service { return g.access.Loa
 func (g forWorkers) Blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error) error {
 	return g.blocks(ctx, from, visit, func(from, to uint64) (uint64, error) {
 		sections := []ledgerv1.Section{ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS}
-		return to + 1, g.history(ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}, visit)
+		return to + 1, inRoom(ctx, func() error {
+			req := &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}
+			return g.history(ctx, g.fetchEach, req, func(block *ledgerv1.Block) error {
+				from = block.Height + 1
+				return visit(block)
+			})
+		})
 	})
 }
 
 func (g forWorkers) Inbox(
 	ctx context.Context, minHeight uint64, req *ledgerv1.InboxRequest,
 ) (*ledgerv1.InboxResponse, *ferryv1.Failure) {
-	return read(ctx, g.gateway, minHeight, g.ledger.Inbox, req)
+	return readForWorker(ctx, g.gateway, minHeight, g.ledger.Inbox, req)
 }
 
 func (g forWorkers) Held(
 	ctx context.Context, minHeight uint64, req *ledgerv1.HeldRequest,
 ) (*ledgerv1.HeldResponse, *ferryv1.Failure) {
-	return read(ctx, g.gateway, minHeight, g.ledger.Held, req)
+	return readForWorker(ctx, g.gateway, minHeight, g.ledger.Held, req)
 }
 
 func (g forWorkers) Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall)) {

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 
@@ -24,6 +25,8 @@ const (
 	pieceBytes = limit.SegmentBytes
 	// readSegments bounds the work of a read, when segments are tiny.
 	readSegments = limit.DeliverySegments
+	// mostBuilding bounds the answers that are being made, for all relays. Each reads whole blocks for their proofs.
+	mostBuilding = 8
 )
 
 // ReadRoute needs nothing but state and block records (R13). It returns no deliveries if there is nothing
@@ -72,6 +75,13 @@ func (s service) readRoute(
 	if err != nil {
 		return nil, err
 	}
+	select {
+	case s.building <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	endTurn := sync.OnceFunc(func() { <-s.building })
+	defer endTurn()
 	return read(s, func(p reading) (*ledgerv1.ReadRouteResponse, error) {
 		peer := p.Registry().Peer(request.GetPeer())
 		if peer == nil {
@@ -86,7 +96,7 @@ func (s service) readRoute(
 		last := min(response.Head.GetSegment(), after+readSegments)
 		piece := min(pieceBytes, allowed)
 		for size := 0; after < last && size+piece <= allowed; {
-			delivery, segments, err := s.rebuild(ctx, p, peer, after, last, piece)
+			delivery, segments, err := s.rebuild(ctx, p, peer, after, last, piece, endTurn)
 			if err != nil || delivery == nil {
 				return response, err
 			}
@@ -111,9 +121,9 @@ func wishOf(p reading, relay registry.Key, request *ledgerv1.ReadRouteRequest) *
 }
 
 // rebuild makes one envelope of the segments that follow after, up to last and to piece bytes at most, and says how
-// many it holds.
+// many it holds. It calls beforeWait if it may have to wait for the archive.
 func (h *Host) rebuild(
-	ctx context.Context, p reading, peer *registry.Peer, after, last uint64, piece int,
+	ctx context.Context, p reading, peer *registry.Peer, after, last uint64, piece int, beforeWait func(),
 ) (delivery []byte, segments uint64, err error) {
 	var (
 		start  route.Hash
@@ -142,6 +152,7 @@ func (h *Host) rebuild(
 	}
 	block, err := h.history.Keep(end.Height)
 	if err != nil {
+		beforeWait()
 		block, err = h.record(ctx, p.Publication, end.Height)
 	}
 	if err != nil {

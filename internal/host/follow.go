@@ -11,7 +11,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/storage/history"
-	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // Follow queues nothing: a slow follower falls behind and reads the history. One that asks for a height
@@ -56,11 +55,14 @@ func (s service) Follow(
 		if err != nil {
 			return err
 		}
-		response := &ledgerv1.FollowResponse{Block: wanted.of(block)}
-		if err := sendAhead(link, response.Block); err != nil {
+		response, isLatest := new(ledgerv1.FollowResponse), height == latest.block.GetHeight()
+		response.Block, err = sendAhead(link.Send, wanted, block, func() (*ledgerv1.Block, error) {
+			return s.record(ctx, s.chain.latest.Load(), height)
+		})
+		if err != nil {
 			return err
 		}
-		if height == latest.block.GetHeight() {
+		if isLatest {
 			response.CutsInUs = s.cutsInMicros()
 		}
 		if err := link.Send(response); err != nil {
@@ -91,23 +93,6 @@ func (h *Host) continues(ctx context.Context, latest *Publication, height uint64
 	return nil
 }
 
-// followBytes bounds one section in one response. A block's events can be many times what a message holds.
-const followBytes = 2 << 20
-
-// sendAhead sends the start of each large section in pieces, and leaves the rest in the block.
-func sendAhead(link ledgerv1connect.LedgerServiceFollowServerStream, block *ledgerv1.Block) error {
-	for i, section := range ledger.Sections(block) {
-		for ; len(*section) > followBytes; *section = (*section)[followBytes:] {
-			piece := new(ledgerv1.Block)
-			*ledger.Sections(piece)[i] = (*section)[:followBytes]
-			if err := link.Send(&ledgerv1.FollowResponse{Block: piece, More: true}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // recordFor is record, but may give a reader who wants only a rotation's proof no more than that. Every later
 // outcome's proof has it, and must not depend on the archive.
 func (h *Host) recordFor(ctx context.Context, p *Publication, height uint64, wanted sections) (*ledgerv1.Block, error) {
@@ -125,7 +110,7 @@ func (h *Host) record(ctx context.Context, p *Publication, height uint64) (*ledg
 	if height == p.block.GetHeight() {
 		return p.block, nil
 	}
-	block, err := h.history.Block(ctx, height)
+	block, err := h.oldBlocks.Block(ctx, height)
 	if err == nil || ctx.Err() != nil {
 		return block, err
 	} else if errors.Is(err, history.ErrArchived) {

@@ -158,6 +158,7 @@ type Host struct {
 	announcer  announcer
 	ring       *keyring.Ring
 	lastSearch lastSearch
+	oldBlocks  *history.Shared
 	recalled   *recall.Calls
 	sightings  *sighting.Book
 	callers    callers
@@ -168,6 +169,8 @@ type Host struct {
 	acknowledging chan struct{}
 	// checks has a value for each call of Config.Current that has not returned.
 	checks chan struct{}
+	// building has one for each answer to a relay's read that is being made.
+	building chan struct{}
 	// mayRetire has a value when retireForEver should look.
 	mayRetire   chan struct{}
 	retiredLeft atomic.Pointer[ledgerv1.TroubleReport]
@@ -192,7 +195,7 @@ func New(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, ring: ring, acknowledging: make(chan struct{}, 1), mayRetire: make(chan struct{}, 1),
-		checks: make(chan struct{}, mostChecks),
+		checks: make(chan struct{}, mostChecks), building: make(chan struct{}, mostBuilding),
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,
@@ -222,7 +225,7 @@ func New(config Config) (*Host, error) {
 	if h.history, err = history.Open(h.historyConfig(), config.Blocks, config.Logger, config.Metrics); err != nil {
 		return nil, err
 	}
-	h.recalled = recall.New(config.Ledger, h.history.Since)
+	h.oldBlocks, h.recalled = history.Share(h.history.Block), recall.New(config.Ledger, h.history.Since)
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
 	h.sightings = sighting.Open(h.sightingConfig(), config.Logger)
@@ -302,6 +305,7 @@ func (h *Host) Unload() {
 	h.SetServing(false)
 	h.intake.alarm.set(0, nil)
 	h.chain.close()
+	h.oldBlocks.Forget()
 	if h.config.Reads != nil {
 		h.config.Reads.Unloaded()
 	}

@@ -160,7 +160,7 @@ const (
 )
 
 func blockBytes(b *ledgerv1.Block) int {
-	return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) + len(b.Notices)
+	return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) + len(b.Logs) + len(b.Notices)
 }
 
 // Publish adds the next block, which must not change afterwards.

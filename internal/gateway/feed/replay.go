@@ -16,18 +16,21 @@ const (
 	stretchTime  = time.Second
 	// firstStretch is how many blocks are asked for while their size is unknown.
 	firstStretch = 64
-	// A replay keeps replayBytes, until no stream is open or it has fetched nothing for returnWait.
-	replayBytes        = 128 << 20
+	// blockOverheadBytes is what keeping a block costs, beside its events.
 	blockOverheadBytes = 512
 )
 
 // FollowFunc is ledger.Client's Follow.
 type FollowFunc func(context.Context, *ledgerv1.FollowRequest, func(*ledgerv1.FollowResponse) error) error
 
+// A HoldFunc charges a request for a thing that it keeps in memory, until release.
+type HoldFunc func(ctx context.Context, thing any, bytes int) (release func(), err error)
+
 // Replay lets streams share the blocks that the feed lacks. After a restart or a failover they all need the same ones,
 // and a copy for each would fill the link to the ledger. No reader waits for another's app.
 type Replay struct {
 	ledger FollowFunc
+	most   int
 
 	mu sync.Mutex
 	// at has a fetched stretch under each of its blocks, and one that is being fetched under its first alone. So a
@@ -58,9 +61,10 @@ type stretch struct {
 	err error
 }
 
-// NewReplay returns one that fetches blocks with follow.
-func NewReplay(follow FollowFunc) *Replay {
-	return &Replay{ledger: follow, at: map[blockPart]*stretch{}}
+// NewReplay returns one that fetches blocks with follow. It keeps so many bytes of them, until no stream is open or it
+// has fetched nothing for returnWait.
+func NewReplay(follow FollowFunc, keptBytes int) *Replay {
+	return &Replay{ledger: follow, most: keptBytes, at: map[blockPart]*stretch{}}
 }
 
 // Join counts a stream, which must call leave when it ends.
@@ -80,13 +84,16 @@ func (r *Replay) Join() (leave func()) {
 // A Reader is one stream's use of a replay.
 type Reader struct {
 	replay *Replay
+	hold   HoldFunc
 	// count is how many blocks to ask for. It lasts from read to read, since a stretch that is cut short wastes
 	// megabytes of the link.
 	count uint64
 }
 
 // NewReader returns a reader for one stream.
-func (r *Replay) NewReader() *Reader { return &Reader{replay: r, count: firstStretch} }
+func (r *Replay) NewReader(hold HoldFunc) *Reader {
+	return &Reader{replay: r, hold: hold, count: firstStretch}
+}
 
 // Follow is a FollowFunc between two heights. Requests with the same first section share their blocks, so they must ask
 // for the same others. The blocks must not be changed.
@@ -98,10 +105,15 @@ func (r *Reader) Follow(
 		if err != nil {
 			return err
 		}
-		for end := min(s.first.height+uint64(len(s.blocks)), req.To+1); height < end; height++ {
-			if err := handle(&ledgerv1.FollowResponse{Block: s.blocks[height-s.first.height]}); err != nil {
-				return err
-			}
+		release, err := r.hold(ctx, s, s.bytes)
+		if err != nil {
+			return err
+		}
+		for end := min(s.first.height+uint64(len(s.blocks)), req.To+1); height < end && err == nil; height++ {
+			err = handle(&ledgerv1.FollowResponse{Block: s.blocks[height-s.first.height]})
+		}
+		if release(); err != nil {
+			return err
 		}
 		if blocks := uint64(len(s.blocks)); s.roomy {
 			r.count = max(r.count, 2*blocks) // It may be short only because no more was wanted.
@@ -130,7 +142,7 @@ func (r *Replay) stretchWith(ctx context.Context, sections []ledgerv1.Section, h
 		}
 		select {
 		case <-s.done:
-			// Any other error means only that the stream which fetched it has ended.
+			// Any other error means only that the stream which fetched it has ended, or found no room.
 			if s.err == nil || ledger.Refusal(s.err) {
 				return s, s.err
 			}
@@ -177,7 +189,7 @@ func (r *Replay) keep(s *stretch) {
 		r.at[blockPart{s.first.section, block.Height}] = s
 	}
 	r.kept, r.bytes = append(r.kept, s), r.bytes+s.bytes
-	r.shrink(replayBytes)
+	r.shrink(r.most)
 	if r.idle != nil {
 		r.idle.Stop()
 	}

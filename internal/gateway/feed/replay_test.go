@@ -51,7 +51,7 @@ func (l *oldLedger) follow(
 func replayed(ctx context.Context, t *testing.T, r *Replay, from, to uint64, pace time.Duration) (uint64, error) {
 	last := from - 1
 	req := &ledgerv1.FollowRequest{From: from, To: to, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}}
-	err := r.NewReader().Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+	err := r.NewReader(holdAny).Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if last++; res.Block.Height != last || len(res.Block.Outcomes) == 0 {
 			t.Errorf("got %d bytes of block %d, want block %d", len(res.Block.Outcomes), res.Block.Height, last)
 		}
@@ -64,7 +64,7 @@ func replayed(ctx context.Context, t *testing.T, r *Replay, from, to uint64, pac
 func TestReadersShareOneCopyAndWaitForNoOtherApp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &oldLedger{events: make([]byte, 1<<20)}
-		r, began := NewReplay(l.follow), time.Now()
+		r, began := NewReplay(l.follow, replayBytes), time.Now()
 		var readers sync.WaitGroup
 		// The first to fetch leaves before it has a block.
 		leaving, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -91,7 +91,7 @@ func TestABlockThatCannotBeReplayedHoldsUpNoOther(t *testing.T) {
 	for _, l := range []*oldLedger{{lost: 5}, {hangs: 5}} {
 		synctest.Test(t, func(t *testing.T) {
 			l.events = []byte{1}
-			r := NewReplay(l.follow)
+			r := NewReplay(l.follow, replayBytes)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*stretchTime)
 			defer cancel()
 			var readers sync.WaitGroup
@@ -118,14 +118,14 @@ func TestABlockThatCannotBeReplayedHoldsUpNoOther(t *testing.T) {
 
 func TestAReplayKeepsSectionsApartWithinItsBoundAndNotForGood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := NewReplay((&oldLedger{events: make([]byte, 1<<20)}).follow)
+		r := NewReplay((&oldLedger{events: make([]byte, 1<<20)}).follow, replayBytes)
 		kept := func() int {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			return len(r.at)
 		}
 		verdicts := []ledgerv1.Section{ledgerv1.Section_SECTION_VERDICTS}
-		err := r.NewReader().Follow(t.Context(), &ledgerv1.FollowRequest{From: 1, To: 500, Sections: verdicts},
+		err := r.NewReader(holdAny).Follow(t.Context(), &ledgerv1.FollowRequest{From: 1, To: 500, Sections: verdicts},
 			func(*ledgerv1.FollowResponse) error { return nil })
 		if err != nil || kept() > replayBytes>>20 {
 			t.Errorf("%d blocks of 1 MiB are kept: %v", kept(), err)
@@ -148,7 +148,7 @@ func TestASparseReaderDoesNotShortenAnothersStretches(t *testing.T) {
 			}
 			return l.requests.Swap(0)
 		}
-		alone, shared := requests(NewReplay(l.follow), 1, 300), NewReplay(l.follow)
+		alone, shared := requests(NewReplay(l.follow, replayBytes), 1, 300), NewReplay(l.follow, replayBytes)
 		for height := uint64(1); height <= 300; height += 3 {
 			requests(shared, height, height)
 		}
@@ -161,7 +161,7 @@ func TestASparseReaderDoesNotShortenAnothersStretches(t *testing.T) {
 func TestAReaderAsksForTooManyBlocksOnlyAtFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &oldLedger{events: make([]byte, 1<<20)}
-		reader, outcomes := NewReplay(l.follow).NewReader(), []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
+		reader, outcomes := NewReplay(l.follow, replayBytes).NewReader(holdAny), []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
 		for from := uint64(1); from <= 300; from += 100 {
 			err := reader.Follow(t.Context(), &ledgerv1.FollowRequest{From: from, To: from + 99, Sections: outcomes},
 				func(*ledgerv1.FollowResponse) error { return nil })
@@ -171,3 +171,7 @@ func TestAReaderAsksForTooManyBlocksOnlyAtFirst(t *testing.T) {
 		}
 	})
 }
+
+const replayBytes = 128 << 20
+
+func holdAny(context.Context, any, int) (func(), error) { return func() {}, nil }

@@ -58,6 +58,14 @@ func (s *Section[Event]) Each(block *ledgerv1.Block, services []string, visit fu
 	return err
 }
 
+// Keeps returns the bytes that a stream of some services keeps in memory while it sends their events of a block.
+func (s *Section[Event]) Keeps(block *ledgerv1.Block, services []string) int {
+	if spans, _ := s.spans(block, services); len(spans) == 0 {
+		return 0
+	}
+	return blockBytes(block)
+}
+
 func (s *Section[Event]) eachIn(events []byte, position uint32, visit func(Event, uint32) error) error {
 	for e, err := range s.decode(events) {
 		if err == nil {

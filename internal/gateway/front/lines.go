@@ -33,7 +33,6 @@ type lineStream struct {
 	response    http.ResponseWriter
 	request     *http.Request
 	read, begun bool
-	line        []byte
 }
 
 func (s *lineStream) Receive(message any) error {
@@ -63,13 +62,13 @@ func (s *lineStream) SendHeaders() error {
 	return nil
 }
 
-func (s *lineStream) Send(message any) (err error) {
-	s.line, err = (protojson.MarshalOptions{}).MarshalAppend(s.line[:0], message.(proto.Message))
+func (s *lineStream) Send(message any) error {
+	line, err := protojson.Marshal(message.(proto.Message))
 	if err != nil {
 		return err
 	}
 	_ = s.SendHeaders()
-	if _, err := s.response.Write(append(s.line, '\n')); err != nil {
+	if _, err := s.response.Write(append(line, '\n')); err != nil {
 		return err
 	}
 	return http.NewResponseController(s.response).Flush()

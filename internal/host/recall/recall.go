@@ -6,12 +6,14 @@ package recall
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sort"
 	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -63,7 +65,7 @@ type placed struct {
 func New(ledger string, since Since) *Calls {
 	c := &Calls{ledger: ledger, since: since}
 	// the size is positive
-	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= len(b.outcomes) })
+	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= cap(b.outcomes) })
 	return c
 }
 
@@ -75,14 +77,14 @@ func (c *Calls) block(history History, height uint64) (*block, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &block{height: height, timeMs: record.GetTimeUnixMs(), outcomes: bytes.Clone(record.GetOutcomes())}
+	b := &block{height: height, timeMs: record.GetTimeUnixMs(), outcomes: record.GetOutcomes()}
 	b.tokens, b.records = event.TokensIn(record.GetNotices()), sync.OnceValue(b.index)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if had, _ := c.blocks.ContainsOrAdd(height, b); !had {
-		c.size += len(b.outcomes)
+	if found, had, _ := c.blocks.PeekOrAdd(height, b); had {
+		return found, nil
 	}
-	for c.size > cachedBytes && c.blocks.Len() > 1 {
+	for c.size += cap(b.outcomes); c.size > cachedBytes && c.blocks.Len() > 1; {
 		c.blocks.RemoveOldest()
 	}
 	return b, nil
@@ -130,7 +132,14 @@ func (c *Calls) Complete(
 		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger,
 			place.Index, from, peer, to)
 	}
-	return outcome.Status(c.ledger, b.height, b.timeMs), nil
+	return c.statusOf(&outcome, b)
+}
+
+// statusOf shares no memory with the block, since one answer may have calls of many.
+func (c *Calls) statusOf(outcome *event.Outcome, b *block) (*ferryv1.CallStatus, error) {
+	status := new(ferryv1.CallStatus)
+	encoded, err := proto.Marshal(outcome.Status(c.ledger, b.height, b.timeMs))
+	return status, cmp.Or(err, proto.Unmarshal(encoded, status))
 }
 
 // search reads the blocks around a key's date. The broker forgets no key whose call settled outside them.
@@ -183,7 +192,7 @@ func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error)
 			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
 		}
 		if outcome.Key == key && outcome.Pair.From == service {
-			return outcome.Status(c.ledger, b.height, b.timeMs), nil
+			return c.statusOf(&outcome, b)
 		}
 	}
 	return nil, nil

@@ -282,7 +282,7 @@ func (f *follower) read(
 		life, t.cancel = context.WithCancel(life)
 	}
 	untie := context.AfterFunc(ctx, t.cancel)
-	response, err := f.receive(life, node, t, room)
+	response, err := f.receive(life, node, t, room.metered(ctx))
 	t.next = 0
 	if untie() && err == nil {
 		t.next = f.from + 1

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,6 +27,27 @@ type blockStream = ledgerv1connect.LedgerServiceFollowClientStream
 
 // A gauge is told the size of a block's pieces so far. It returns once the next may be taken, or why none may.
 type gauge func(size int64) error
+
+type meterKey struct{}
+
+// Metered has Follow tell meter the size of each piece of a large block, as it comes from any node.
+func Metered(ctx context.Context, meter func(bytes int)) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+// metered is for one node's copy of one block.
+func (room gauge) metered(ctx context.Context) gauge {
+	meter, set := ctx.Value(meterKey{}).(func(int))
+	if !set {
+		return room
+	}
+	var told int64
+	return func(size int64) error {
+		meter(int(size - told))
+		told = size
+		return cmp.Or(ctx.Err(), room(size))
+	}
+}
 
 // alone is the gauge for a block that only one node is sending.
 func (c *Client) alone(size int64) error {

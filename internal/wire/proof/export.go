@@ -96,7 +96,7 @@ func (p *Proof) setRecord(section []byte, position int, salt merkle.Salt) {
 	for r := codec.NewReader(section); r.Len() > 0; {
 		salted, record := salt(nil, uint64(len(leaves))), r.Bytes()
 		if len(leaves) == position {
-			p.Salt, p.Record = salted, record
+			p.Salt, p.Record = salted, slices.Clone(record) // The proof must not keep the block.
 		}
 		leaves = append(leaves, slices.Concat(salted, record))
 	}

@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/quota"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+// Whatever is large, and stays while a request waits, is charged to the gateway's memory. A request that finds no room
+// lets go of all that it has. It then waits and begins again if it can, and else is refused.
+
+const (
+	// smallBytes are covered by the request's own place.
+	smallBytes = 8 << 10
+	// A message is in memory as it is built and as it is encoded, and a block in its pieces and whole.
+	messageCopies, blockCopies = 2, 2
+	// A proof also makes a copy of each outcome, and hashes that.
+	proofCopies = 4
+)
+
+var errNoRoom = errors.New("the token's other requests have its share of the gateway's memory, in blocks that they " +
+	"read and in answers that are not read yet")
+
+type holderKey struct{}
+
+func holderOf(ctx context.Context) *quota.Holder { return ctx.Value(holderKey{}).(*quota.Holder) }
+
+// withMemory charges a request for its messages.
+func (g *gateway) withMemory(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		wire := wireOf(ctx)
+		s := &chargedStream{ServerStream: stream, spec: spec, release: func() {}, holder: &quota.Holder{
+			Memory: &g.memory, Token: &grantOf(ctx).memory, Connection: wire.connection,
+			Streaming: spec.StreamType&connect.StreamTypeServer != 0,
+			Cut:       func() { _ = wire.SetWriteDeadline(time.Unix(1, 0)) },
+		}}
+		defer func() { s.release() }()
+		switch err := next(context.WithValue(ctx, holderKey{}, s.holder), spec, s); {
+		case !errors.Is(err, errNoRoom):
+			return err
+		case onlyAsks(spec):
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, lastRetry, errNoRoom.Error()))
+		default:
+			return cause.Error(cause.Unanswered(errNoRoom.Error()))
+		}
+	}
+}
+
+func onlyAsks(spec connect.Spec) bool {
+	return forReaders[spec.Procedure] && spec.StreamType&connect.StreamTypeClient == 0 ||
+		spec.Procedure == ferryv1connect.GatewayServiceOffersProcedure
+}
+
+type chargedStream struct {
+	connect.ServerStream
+	spec   connect.Spec
+	holder *quota.Holder
+	// release is for the request's message.
+	release func()
+}
+
+// Receive leaves operations to the submitter, which has its own bounds.
+func (s *chargedStream) Receive(message any) error {
+	if err := s.ServerStream.Receive(message); err != nil || !onlyAsks(s.spec) {
+		return err
+	}
+	release, err := hold(s.holder, nil, messageCopies*proto.Size(message.(proto.Message)))
+	if err == nil {
+		s.release = release
+	}
+	return err
+}
+
+func (s *chargedStream) Send(message any) error {
+	size := proto.Size(message.(proto.Message))
+	// To end a worker's stream would void its offers. It found room before it read them.
+	if _, offers := message.(*ferryv1.OffersResponse); offers {
+		defer s.holder.Force(messageCopies * size)()
+	} else if release, err := hold(s.holder, nil, messageCopies*size); err == nil {
+		defer release()
+	} else {
+		return err
+	}
+	defer s.holder.Sending(size)()
+	return s.ServerStream.Send(message)
+}
+
+// hold is the holder's Take, with no charge for what is small.
+func hold(h *quota.Holder, thing any, bytes int) (release func(), _ error) {
+	if bytes <= messageCopies*smallBytes {
+		return func() {}, nil
+	}
+	if release, ok := h.Take(thing, bytes); ok {
+		return release, nil
+	}
+	return nil, errNoRoom
+}
+
+// awaitRoom lets a token's waiting requests on one by one, so that they do not all come for the same room.
+func awaitRoom(ctx context.Context) error {
+	line, retry := grantOf(ctx).roomLine, wake.Backoff{First: firstRetry, Most: lastRetry}
+	for retry.Wait(ctx) && awaitTurn(ctx, line) {
+		found := holderOf(ctx).HasRoom()
+		wake.Sleep(ctx, time.Millisecond)
+		if <-line; found {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// inRoom does work again whenever it has found no room, until ctx ends.
+func inRoom(ctx context.Context, work func() error) error {
+	for {
+		if err := work(); !errors.Is(err, errNoRoom) || awaitRoom(ctx) != nil {
+			return err
+		}
+	}
+}
+
+// holdFor is a feed.HoldFunc.
+func holdFor(ctx context.Context, thing any, bytes int) (release func(), _ error) {
+	return hold(holderOf(ctx), thing, bytes)
+}
