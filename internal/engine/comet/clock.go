@@ -132,17 +132,25 @@ func (b *ballot) doubtUntil(stamp time.Time) (d broker.Doubt) {
 	return d
 }
 
-// doubt is the proposer's, cut down to the block's own span. No validator can check it. So where one may lie, it holds
-// back no timer: a quorum of clocks has backed the stamp there.
 func (x *execution) doubt(r *registry.Registry) broker.Doubt {
-	said := x.riders.doubt
-	if said == (broker.Doubt{}) || x.last == nil {
+	span := x.time.Sub(time.UnixMilli(x.last.GetTimeUnixMs()))
+	switch {
+	case x.last == nil:
+		return broker.Doubt{}
+	case x.cfg.generation.BeginsAt(x.draft.Height()): // Its time may be that of whoever vouched for it.
+		return broker.Doubt{Unseen: span}
+	case x.riders.doubt == broker.Doubt{}:
 		return broker.Doubt{}
 	}
-	span := x.time.Sub(time.UnixMilli(x.last.GetTimeUnixMs()))
+	return heededDoubt(x.riders.doubt, span, len(quorum.Validators(r.Root.Data)))
+}
+
+// heededDoubt cuts a proposer's down to the block's own span. No validator can check it. So where one may lie, it holds
+// back no timer: a quorum of clocks has backed the stamp there.
+func heededDoubt(said broker.Doubt, span time.Duration, validators int) broker.Doubt {
 	leapt := min(said.Leapt, span)
 	unseen := min(said.Unseen, span-leapt)
-	if quorum.OverAThird(1, len(quorum.Validators(r.Root.Data))) {
+	if validators < 4 {
 		return broker.Doubt{Leapt: leapt, Unseen: unseen}
 	}
 	return broker.Doubt{Unseen: leapt + unseen}
