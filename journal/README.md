@@ -57,6 +57,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [sealing-ahead](sealing-ahead.md): why receipts waited behind a backlog, and how a source paces itself by its peer's acks.
 - [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
 - [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
+- [accounts-of-memory](accounts-of-memory.md): what bounds the blocks and answers that nodes and gateways hold for their clients.
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.

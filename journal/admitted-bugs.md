@@ -51,7 +51,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N38 | A retired encryption key comes back after rules 3 | Known issue | "After rules 3 a faulty relay", `TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3` |
 | N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` |
 | N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. A ledger's gateways and admin are trusted. Not reached: answers being built and outboxes count in each relay's charge, and not in the sum of all |
-| N41 | Seven faulty members cost a sound relay its connections | Partly fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`. Open: "Over sixty faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
+| N41 | Seven faulty members cost a sound relay its connections | Fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`, and [for over sixty](bugs/many-faulty-relays-keep-large-deliveries-out.md), `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. A garbled record can still be entered, if its own member has signed it. It cost only that member's relay its place: calls ran both ways, even after a rotation and a restart, and `doctor`, `status`, `proof`, `publish` and the listings worked. `TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine` has `fetch`, `join` and `drop` |
 | N43 | An early record shows the bucket's address | Known issue | "A record from an early release shows", `TestAnEarlyRecordShowsNoStrangerTheArchive`. `TestPublishingReplacesARecordThatShowsTheArchive` has the changelog's step that ends it. No automatic step was tried |
 | N44 | The console's address holds its secret; metrics and profiles are open | Not a bug | The manual states each, so no promise is broken |

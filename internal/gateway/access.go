@@ -55,6 +55,7 @@ type grant struct {
 type shares struct {
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
+	connections       quota.Connections
 	// waits has its part for each peer, as an *atomic.Int64.
 	waits sync.Map
 	held  submit.Usage
@@ -206,6 +207,12 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
+		leave, ok := t.connections.Enter(&g.connections, wireOf(ctx).connection)
+		if !ok {
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
+				"the token has used its share of the %d connections; use HTTP/2", g.connections.Limit)))
+		}
+		defer leave()
 		defer rpcserver.Hold(ctx)()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()

@@ -32,6 +32,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -96,7 +97,7 @@ type gateway struct {
 	started                  chan struct{}
 	access                   atomic.Pointer[access]
 	requests, waits, uploads quota.Allowance
-	awaited                  quota.Allowance
+	awaited, connections     quota.Allowance
 	memory                   quota.Memory
 	leveling                 leveling
 	expiry                   expiry
@@ -137,6 +138,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	})
 	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
 	g.awaited.Limit, g.memory.Limit = maxAwaitedBytes, maxHeldBytes
+	g.connections.Limit = int64(rpcserver.MostConnections())
 	g.fetches, g.inboxReads = make(chan struct{}, maxFetches), make(chan struct{}, maxInboxReads)
 	return g
 }

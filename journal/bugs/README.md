@@ -358,6 +358,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [long-round-trip-keeps-runs-of-one](long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
 - [long-state-key-halts-the-chain](long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [look-up-fails-while-nodes-differ-in-what-they-hold](look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
+- [look-ups-end-every-validator](look-ups-end-every-validator.md): One token's look-ups ended every validator.
 - [lost-invoices-stop-the-service](lost-invoices-stop-the-service.md): Many lost rows with the app's keys stopped their service.
 - [lost-pins-and-a-hole](lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lost-rows-entered-together-pay-twice](lost-rows-entered-together-pay-twice.md): Lost rows that were entered together paid twice.
@@ -370,6 +371,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
+- [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -464,6 +466,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
+- [one-token-fills-its-gateway](one-token-fills-its-gateway.md): One token could fill its gateway's memory, its connections and its link.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
 - [open-pairs-omit-a-waiting-outcome](open-pairs-omit-a-waiting-outcome.md): `ListOpenPairs` left out a deal whose callback waited.

@@ -38,8 +38,9 @@ type accounts struct {
 	byKey map[identity.PublicKey]*account
 	// serial counts the charges.
 	serial uint64
-	// held is the memory of the callers that have an owner.
-	held holding
+	// held is the memory of the callers that have an owner, and usages what each owner has lately held.
+	held   holding
+	usages map[string]*usage
 	// unread is that of the callers that are charged nothing.
 	unread unread
 }

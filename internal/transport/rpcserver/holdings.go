@@ -61,25 +61,23 @@ func (h *holding) largestPart() (largest *holding) {
 	return largest
 }
 
-// heaviestOwner is for all holdings. An owner weighs as much as the lightest of its members holds, under all owners.
-// So members gain nothing by sharing keys, and add nothing to the weight of a key that another member lists.
-func (h *holding) heaviestOwner() (heaviest *holding) {
-	byMember, most := map[string]int{}, -1
+// weigh is for all holdings. An owner weighs as much as the lightest of its members has, under all owners. So members
+// gain nothing by sharing keys, and add nothing to the weight of a key that another member lists.
+func (h *holding) weigh(bytesOf func(owner *holding) int) map[*holding]int {
+	byMember, weights := map[string]int{}, make(map[*holding]int, len(h.parts))
 	for name, owner := range h.parts {
+		bytes := bytesOf(owner)
 		for member := range strings.FieldsSeq(name.(string)) {
-			byMember[member] += owner.bytes
+			byMember[member] += bytes
 		}
 	}
 	for name, owner := range h.parts {
-		weight := math.MaxInt
+		weights[owner] = math.MaxInt
 		for member := range strings.FieldsSeq(name.(string)) {
-			weight = min(weight, byMember[member])
-		}
-		if weight > most || weight == most && owner.bytes > heaviest.bytes {
-			heaviest, most = owner, weight
+			weights[owner] = min(weights[owner], byMember[member])
 		}
 	}
-	return heaviest
+	return weights
 }
 
 // shrinkTo closes the largest connections of the parts that it is told to choose.
@@ -102,9 +100,12 @@ func (a *accounts) openHolding(owner string, key identity.PublicKey, conn *payer
 	defer a.mu.Unlock()
 	call := a.held.part(owner, key, conn, new(byte))
 	grow := func(bytes int) {
+		used := a.usageOf(owner)
 		if call.add(bytes); bytes > 0 {
+			a.serial++
+			used.grew = a.serial
 			a.held.parts[owner].shrinkTo(ownerBytes, (*holding).largestPart)
-			a.held.shrinkTo(allOwnersBytes, (*holding).heaviestOwner)
+			a.held.shrinkTo(allOwnersBytes, a.ownerToShrink)
 		}
 	}
 	grow(callBytes)
@@ -116,6 +117,6 @@ func (a *accounts) openHolding(owner string, key identity.PublicKey, conn *payer
 	return hold, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		call.add(-call.bytes)
+		grow(-call.bytes)
 	}
 }

@@ -2,16 +2,15 @@ package rpcserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -97,11 +96,35 @@ func TestManyFaultyAccountsCostNoSoundRelayItsStream(t *testing.T) {
 	for owner := range 127 {
 		openStream(t, a, fmt.Sprint("faulty-", owner), 0, 3<<20)
 	}
-	var wrong error
-	if sound.evicted {
-		wrong = errors.New("the relay with the largest delivery has lost its stream")
+	if sound.evicted || a.held.bytes > allOwnersBytes {
+		t.Errorf("relays hold %d MiB, and the one with the largest delivery has lost its stream: %v", a.held.bytes>>20,
+			sound.evicted)
 	}
-	openbug.Shows(t, "Over sixty faulty members together can keep large deliveries from a node", wrong)
+}
+
+func TestFaultyAccountsThatKeepTheMemoryFullKeepNoLargeDeliveryOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &accounts{byKey: map[identity.PublicKey]*account{}}
+		faulty := make([]heldStream, 127)
+		crowdFor := func(seconds int) {
+			for range seconds {
+				for owner, s := range faulty {
+					if s.payer == nil || s.evicted {
+						faulty[owner] = openStream(t, a, fmt.Sprint("faulty-", owner), 0, 3<<20)
+					}
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		for delivery := range 10 {
+			crowdFor(20)
+			sound := openStream(t, a, "sound", 0, 8<<20)
+			if crowdFor(2); sound.evicted || a.held.bytes > allOwnersBytes {
+				t.Errorf("relays hold %d MiB, and delivery %d was cut: %v", a.held.bytes>>20, delivery, sound.evicted)
+			}
+			sound.Refund()
+		}
+	})
 }
 
 func TestTheRelaysOfOneMemberAreBoundedTogetherOverHTTP(t *testing.T) {

@@ -69,15 +69,16 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socketListener{listen.Limit(listener, mostConnections())}, nil
+	return socketListener{listen.Limit(listener, MostConnections())}, nil
 }
 
 // Adopt is Listen for sockets that come in another way, of which so many may be idle.
 func Adopt(listener net.Listener, idle int) net.Listener {
-	return socketListener{listen.LimitIdle(listener, mostConnections(), idle)}
+	return socketListener{listen.LimitIdle(listener, MostConnections(), idle)}
 }
 
-func mostConnections() int { return min(maxConnections, listen.Descriptors()/2) }
+// MostConnections is how many a server keeps.
+func MostConnections() int { return min(maxConnections, listen.Descriptors()/2) }
 
 type socketListener struct{ net.Listener }
 
