@@ -21,8 +21,8 @@ const (
 	lookupCalls = 60
 )
 
-// lookups are the turns of all tokens. alone has a value for each read in turn, and archived for those of them that wait
-// for the archive.
+// lookups are the turns of all tokens. alone has a value for each read in turn, and archived for those of them that
+// wait for the archive.
 type lookups struct{ alone, archived chan struct{} }
 
 // sharedLookups lets a token's concurrent look-ups by key share a request to the ledger, which costs far more than

@@ -153,14 +153,16 @@ func TestReadsOfLargeBlocksTakeTurnsInTheirTokensMemory(t *testing.T) {
 	goOn := make(chan struct{})
 	for height := range uint64(maxHistoryReads) {
 		reading.Go(func() {
-			ctx := context.WithValue(token, holderKey{}, &quota.Holder{Memory: &g.memory, Token: &grantOf(token).memory})
+			holder := &quota.Holder{Memory: &g.memory, Token: &grantOf(token).memory}
+			ctx := context.WithValue(token, holderKey{}, holder)
 			count := sync.OnceFunc(func() { refused.Add(1) })
 			err := inRoom(ctx, func() error {
 				defer count()
 				return g.fetchEach(ctx, &ledgerv1.FollowRequest{From: height + 1, To: height + 1},
 					func(res *ledgerv1.FollowResponse) error {
 						defer inHand.Add(-1)
-						if now, size := inHand.Add(1), len(res.Block.Outcomes); now > 2 || size != bulkyPieces*bulkyPieceBytes {
+						now, size := inHand.Add(1), len(res.Block.Outcomes)
+						if now > 2 || size != bulkyPieces*bulkyPieceBytes {
 							t.Errorf("%d blocks are in hand, and this has %d bytes", now, size)
 						}
 						<-goOn

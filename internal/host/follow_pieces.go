@@ -14,8 +14,8 @@ import (
 // followBytes bounds one section in one response. A block's events can be many times what a message holds.
 const followBytes = 2 << 20
 
-// sendAhead sends the start of each large section of a block in pieces, and returns the rest of what is wanted. It keeps
-// no more than that while it waits for the follower, and reads the block again if that has left memory meanwhile.
+// sendAhead sends the start of each large section of a block in pieces, and returns the rest of what is wanted. It
+// keeps no more than that while it waits for the follower, and reads the block again if that has left memory.
 func sendAhead(
 	send func(*ledgerv1.FollowResponse) error, wanted sections, block *ledgerv1.Block,
 	again func() (*ledgerv1.Block, error),

@@ -161,7 +161,8 @@ func TestASparseReaderDoesNotShortenAnothersStretches(t *testing.T) {
 func TestAReaderAsksForTooManyBlocksOnlyAtFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &oldLedger{events: make([]byte, 1<<20)}
-		reader, outcomes := NewReplay(l.follow, replayBytes).NewReader(holdAny), []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
+		reader := NewReplay(l.follow, replayBytes).NewReader(holdAny)
+		outcomes := []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
 		for from := uint64(1); from <= 300; from += 100 {
 			err := reader.Follow(t.Context(), &ledgerv1.FollowRequest{From: from, To: from + 99, Sections: outcomes},
 				func(*ledgerv1.FollowResponse) error { return nil })
