@@ -98,7 +98,7 @@ func TestA3ACallThatWaitsForADocumentIsShownAndRolledBack(t *testing.T) {
 	w.Expect("document erase port/echo "+id, 1, "is open")
 	w.OK("cancel", "port/echo", "stuck")
 	w.Eventually("trace stuck", "cancelled")
-	w.Expect(call+" --timeout 1s", 1, "expired")
+	w.Expect(call, 1, "has no document")
 	w.Expect("document erase port/echo "+id, 0)
 }
 

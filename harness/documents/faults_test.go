@@ -81,13 +81,15 @@ func TestA3DamagedBytesAreNeverServedOrTaken(t *testing.T) {
 	content := random(100)
 	attachments := w.upload(w.port, content)
 	w.rot(w.parts("port")[0])
-	_, err := w.port.Download(w.Ctx, "echo", attachments[0].Id, io.Discard)
-	w.expectRefusal(err, ferryv1.Cause_CAUSE_HISTORY_LOST)
 	call := client.Call{From: "echo", To: "customs/echo", Attachments: attachments, Timeout: 2 * time.Second}
 	if w.expectEnd(call, ferryv1.Reason_REASON_EXPIRED, ""); w.parts("customs") != nil {
 		t.Errorf("customs has stored %v", w.parts("customs"))
 	}
-	w.Must(os.WriteFile(w.parts("port")[0], content, 0o600))
+	_, err := w.port.Download(w.Ctx, "echo", attachments[0].Id, io.Discard)
+	w.expectRefusal(err, ferryv1.Cause_CAUSE_HISTORY_LOST)
+	_, err = w.port.Send(w.Ctx, call) // The damage is known by now.
+	w.expectRefusal(err, ferryv1.Cause_CAUSE_NOT_FOUND)
+	w.rot(w.parts("port")[0])
 	call.Timeout = 0
 	w.expectEnd(call, 0, "")
 }

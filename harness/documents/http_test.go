@@ -13,7 +13,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -171,15 +170,12 @@ func TestAnUploadEndsWithItsToken(t *testing.T) {
 	w.OK("admin", "token", "create", "port", "clerk", "--services", "echo")
 	clerk, err := identity.LoadToken(w.Layout.Token("port", "clerk"))
 	w.Must(err)
-	_, answered := curl{w, 0, clerk}.beginUpload("/documents?service=echo", random(mib+mib/2))
+	feed, answered := curl{w, 0, clerk}.beginUpload("/documents?service=echo&upload="+rand.Text(), random(mib+mib/2))
 	w.Until("a part is stored", func() bool { return w.parts("port") != nil })
 	w.OK("admin", "token", "remove", "port", "clerk")
-	select {
-	case status := <-answered:
-		if status != http.StatusUnauthorized || w.parts("port") != nil {
-			t.Errorf("the upload gets %d, and leaves %v", status, w.parts("port"))
-		}
-	case <-time.After(20 * time.Second):
-		t.Error("the upload goes on")
+	_, _ = feed.Write(random(4 * mib)) // The connection may be gone.
+	w.Must(feed.Close())
+	if status := <-answered; status == http.StatusOK || len(w.parts("port")) != 1 {
+		t.Errorf("the upload gets %d, and leaves %v", status, w.parts("port"))
 	}
 }

@@ -86,7 +86,7 @@ func (s *callStream) receive(ctx context.Context) error {
 		}
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			entries = appendSends(entries[:0], t, calls...)
-			s.vet(ctx, entries)
+			s.vet(ctx, entries, false)
 			s.submitter.Add(s.box, position, entries)
 			clear(entries)
 			position += uint64(len(calls))

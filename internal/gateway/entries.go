@@ -75,7 +75,8 @@ func (g *gateway) await(ctx context.Context, entries ...submit.Entry) []submit.R
 
 // enter submits the entries, and counts those that the gateway itself refuses. replies waits for all.
 func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply) {
-	g.vet(ctx, entries)
+	// A worker has only so many requests on their way, so other votes wait behind even a lone one.
+	g.vet(ctx, entries, len(entries) == 1 && !entries[0].Op.IsBallot() && entries[0].Op.Kind != txn.Vote)
 	return g.add(ctx, submit.NewMailbox(&grantOf(ctx).held), entries)
 }
 

@@ -94,7 +94,7 @@ func (g *gateway) watchLag(ctx context.Context) {
 
 // vet refuses the entries that the request's token may no longer be good for, and takes back a refusal that a later
 // registry might not give. A request may have been long in arriving.
-func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
+func (g *gateway) vet(ctx context.Context, entries []submit.Entry, alone bool) {
 	level := g.level
 	for i := range entries {
 		if entries[i].Failure.GetCause() == ferryv1.Cause_CAUSE_NOT_PERMITTED {
@@ -109,7 +109,7 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
 		failure = cause.Unavailable("the token has changed; send the request again")
 	}
 	g.refuseEarlyForms(ctx, entries)
-	g.documents.Vouch(ctx, entries)
+	g.documents.Vouch(ctx, entries, alone)
 	for i := 0; failure != nil && i < len(entries); i++ {
 		entries[i].Failure = failure
 	}

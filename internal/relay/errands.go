@@ -30,5 +30,5 @@ func (l *link) runErrands(ctx context.Context) {
 				return r.carriage.Fetch(ctx, nodes[carriage.Pick("lender", fetch.GetChoice(), len(nodes))], fetch, take)
 			})
 		})
-	})
+	}, r.carriage.EndSupply(node))
 }

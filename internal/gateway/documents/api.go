@@ -146,7 +146,7 @@ func (k *Keeper) Download(
 			return err
 		}
 		first, last := int(at/document.PartBytes), int((end-1)/document.PartBytes)
-		return k.shelf.readParts(ctx, &h, first, last+1, asItIs, func(part []byte) error {
+		return k.shelf.readParts(ctx, &h, first, last+1, partsAtOnce, asItIs, func(part []byte) error {
 			part = part[at%document.PartBytes:]
 			part = part[:min(uint64(len(part)), end-at)]
 			at += uint64(len(part))

@@ -36,10 +36,11 @@ const (
 	partsAtOnce = 8
 	// maxAppTransfers bounds apps' uploads and downloads. One service may have half.
 	maxAppTransfers = 64
-	// maxLoans bounds the errands in progress.
-	maxLoans = 64
-	// storeWait bounds one request to the store, and bulkWait one that covers many objects.
-	storeWait, bulkWait = 30 * time.Second, 30 * time.Minute
+	// nodeLoans bounds one node's errands in progress, which that node shares out among the relays. Of all nodes'
+	// errands, quickLoans read ahead.
+	nodeLoans, quickLoans = 128, 64
+	// storeWait bounds one request to the store, destroyWait a folder's destruction, and bulkWait a long listing.
+	storeWait, destroyWait, bulkWait = 30 * time.Second, 2 * time.Minute, 30 * time.Minute
 	// Pauses after a failure double between these bounds.
 	firstRetry, lastRetry = 10 * time.Millisecond, 5 * time.Second
 )
@@ -90,6 +91,8 @@ type Keeper struct {
 	store  *owned
 	shelf  shelf
 	health health
+	// stuck has the bookmarks that the store would not destroy. Only eraseForEver uses it.
+	stuck []string
 	// latest is the generation that the ledger has last named.
 	latest atomic.Pointer[string]
 	links  *carriage.Links
@@ -121,14 +124,14 @@ type copyName struct {
 func New(gateway Gateway, config Config) *Keeper {
 	k := &Keeper{
 		Config: config, gateway: gateway, links: carriage.NewLinks(config.Key),
-		news: wake.NewSignal(), chores: wake.NewSignal(), loans: semaphore.NewWeighted(maxLoans),
+		news: wake.NewSignal(), chores: wake.NewSignal(), loans: semaphore.NewWeighted(quickLoans),
 		erasures: wake.NewSignal(), debts: wake.NewSignal(), putBack: wake.NewSignal(),
 		fetches: semaphore.NewWeighted(maxFetches), lenders: map[string]*lender{},
 	}
 	if config.Store.Place != nil {
 		k.store = &owned{
 			place: config.Store.Place, network: config.Network, owner: k, inherit: config.Store.Inherits,
-			failing: wake.NewSignal(), looking: make(chan struct{}, 1),
+			failing: wake.NewSignal(), begun: k.erasures, looking: make(chan struct{}, 1),
 		}
 		k.shelf = newShelf(k.store)
 	}

@@ -74,7 +74,9 @@ func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ err
 	}
 	var bookmarks []string
 	for _, object := range objects {
-		bookmarks = append(bookmarks, path.Dir(object.Name)+"/")
+		if bookmark := path.Dir(object.Name) + "/"; !slices.Contains(k.stuck, bookmark) {
+			bookmarks = append(bookmarks, bookmark)
+		}
 	}
 	slices.Sort(bookmarks)
 	var last *ferryv1.Erasure
@@ -95,6 +97,9 @@ func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ err
 		if err != nil {
 			return 0, 0, err
 		}
+		if seen, err := k.store.look(ctx, false); seen == nil && log.LastErasure == 0 {
+			return 0, 0, err // A bookmark would mark a place that may not be the store.
+		}
 		k.health.behind.Store(log.LastErasure - min(log.LastErasure, last.GetNumber()))
 		if err := k.wipeAll(ctx, log.Erasures, claimed); err != nil {
 			return 0, 0, err
@@ -111,16 +116,17 @@ func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ err
 	}
 }
 
-func (k *Keeper) moveBookmark(ctx context.Context, from []string, to string) (err error) {
+// moveBookmark goes on past one that is held, as a hold on a whole bucket leaves.
+func (k *Keeper) moveBookmark(ctx context.Context, from []string, to string) error {
 	if !slices.Contains(from, to) {
-		err = k.shelf.put(ctx, to+placeholder, nil)
-	}
-	for _, bookmark := range from {
-		if bookmark != to && err == nil {
-			err = k.shelf.destroy(ctx, bookmark)
+		if err := k.shelf.put(ctx, to+placeholder, nil); err != nil {
+			return err
 		}
 	}
-	return err
+	k.stuck = slices.DeleteFunc(slices.Concat(k.stuck, from), func(bookmark string) bool {
+		return bookmark == to || k.shelf.destroy(ctx, bookmark) == nil
+	})
+	return nil
 }
 
 func (n copyName) owed() string { return owedFolder + n.folderName() }

@@ -42,11 +42,14 @@ const (
 
 // lender is what the gateway has learnt of the way to one peer's documents.
 type lender struct {
-	turns *semaphore.Weighted
+	// While pieces come late, a fetch also needs alone. So a peer that hangs holds one place at the node and at a relay,
+	// and a narrow path is not shared until none of its fetches brings a piece in time.
+	turns, alone *semaphore.Weighted
 	// choice picks a node here, a relay, and a node and a gateway there. It stays until that path fails or crawls.
 	choice atomic.Uint32
 	// patience doubles when a piece does not come in time, and falls again with quick ones.
 	patience atomic.Int64
+	late     atomic.Bool
 	// loggedAt keeps the log to a line a second, in Unix time.
 	loggedAt atomic.Int64
 	wants    wants
@@ -55,7 +58,7 @@ type lender struct {
 func (k *Keeper) lender(peer string) *lender {
 	l := k.lenders[peer]
 	if l == nil {
-		l = &lender{turns: semaphore.NewWeighted(peerFetches)}
+		l = &lender{turns: semaphore.NewWeighted(peerFetches), alone: semaphore.NewWeighted(1)}
 		l.choice.Store(rand.Uint32())
 		l.patience.Store(int64(leastPatience))
 		l.wants.changed = wake.NewSignal()
@@ -290,7 +293,10 @@ var errCrawling = errors.New("the path is slow")
 
 // bringPieces stores those that it gets, and counts them.
 func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ error) {
-	for _, turns := range []*semaphore.Weighted{f.turns, f.fetches} {
+	for _, turns := range []*semaphore.Weighted{f.turns, f.alone, f.fetches} {
+		if turns == f.alone && !f.late.Load() {
+			continue
+		}
 		if err := turns.Acquire(ctx, 1); err != nil {
 			return 0, err
 		}
@@ -325,8 +331,10 @@ func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ e
 	if errors.Is(context.Cause(coming), errLate) && err != nil {
 		err = errLate
 		f.patience.Store(int64(min(2*patience, mostPatience)))
+		f.late.Store(patience > leastPatience) // One path that is dead says nothing of the peer.
 	} else if err == nil && slowest < patience/8 {
 		f.patience.Store(int64(max(8*slowest, patience/4, leastPatience)))
+		f.late.Store(false)
 	}
 	if err = cmp.Or(storing.Wait(), err); err != nil {
 		f.choice.CompareAndSwap(choice, choice+1)
@@ -357,7 +365,7 @@ func (f *fetch) take(
 		if err != nil || !f.head.Has(number-1, part) {
 			return errFalse
 		}
-		if err := f.shelf.put(ctx, f.head.partName(number-1), part); err != nil {
+		if err := f.shelf.putPart(ctx, f.head.partName(number-1), part); err != nil {
 			// The store's client may still be reading the buffer.
 			return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)
 		}

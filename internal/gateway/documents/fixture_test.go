@@ -157,4 +157,4 @@ func (r *rig) age(by time.Duration) {
 	}))
 }
 
-func (r *rig) sweep() { r.must((&sweeper{Keeper: r.Keeper, last: time.Now()}).sweep(r.Context())) }
+func (r *rig) sweep() { r.must(r.Keeper.sweep(r.Context(), time.Now(), true)) }

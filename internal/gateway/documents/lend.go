@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/carriage"
@@ -36,12 +38,13 @@ func (k *Keeper) lendForEver(ctx context.Context) {
 func (k *Keeper) standAtAll(ctx context.Context, tasks *sync.WaitGroup) (stop context.CancelFunc) {
 	ctx, stop = context.WithCancel(ctx)
 	for _, node := range k.Nodes.Get() {
+		loans := semaphore.NewWeighted(nodeLoans)
 		run := func(errand uint64, fetch *carriagev1.FetchRequest) {
-			if !k.loans.TryAcquire(1) {
+			if !loans.TryAcquire(1) {
 				return // The peer's gateway soon tries another way.
 			}
 			tasks.Go(func() {
-				defer k.loans.Release(1)
+				defer loans.Release(1)
 				k.links.Supply(ctx, node, errand, func(ctx context.Context, send carriage.Take) error {
 					return k.lend(ctx, fetch, send)
 				})
@@ -50,7 +53,9 @@ func (k *Keeper) standAtAll(ctx context.Context, tasks *sync.WaitGroup) (stop co
 		tasks.Go(func() {
 			for pause := firstRetry; wake.Sleep(ctx, pause-firstRetry); pause = min(2*pause, time.Second) {
 				began := time.Now()
-				_ = k.links.Use(node, func(s carriage.Service) error { return carriage.Stand(ctx, s, run) })
+				_ = k.links.Use(node, func(s carriage.Service) error {
+					return carriage.Stand(ctx, s, run, k.links.EndSupply(node))
+				})
 				if time.Since(began) > time.Second {
 					pause = firstRetry
 				}
@@ -106,5 +111,10 @@ func (k *Keeper) sendPieces(
 		first++
 	}
 	seal := func(position int, part []byte) []byte { return cipher.Seal(uint32(position+1), part) }
-	return k.shelf.readParts(ctx, &h, first-1, end-1, seal, send)
+	atOnce := 1
+	if k.loans.TryAcquire(1) {
+		defer k.loans.Release(1)
+		atOnce = partsAtOnce
+	}
+	return k.shelf.readParts(ctx, &h, first-1, end-1, atOnce, seal, send)
 }

@@ -43,8 +43,8 @@ type owned struct {
 	network string
 	owner   owner
 	inherit func(generation, marked string) bool
-	// failing is raised by each request that the store fails.
-	failing wake.Signal
+	// failing is raised by each request that the store fails, and begun when a new place is marked.
+	failing, begun wake.Signal
 
 	// looking lets one request read the mark for all.
 	looking chan struct{}
@@ -85,6 +85,7 @@ func (o *owned) look(ctx context.Context, begin bool) (*sighting, error) {
 		} else if isNew {
 			mark = o.markOf(generation)
 			err = o.place.SetMark(ctx, mark)
+			wake.Raise(o.begun)
 		} else {
 			mark, err = o.place.Mark(ctx)
 		}

@@ -47,3 +47,15 @@ func TestAStoreWithNoMarkIsTheFirstGenerations(t *testing.T) {
 		}
 	}
 }
+
+// A peer's call can put documents in use before the store's disk has ever been mounted.
+func TestOnlyADocumentMarksANewPlace(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	_, _, err := r.carryOutErasures(t.Context())
+	r.must(err)
+	_, err = r.store.try(t.Context())
+	r.must(err)
+	if r.sweep(); os.Remove(r.dir) != nil {
+		t.Error("the place is no longer empty")
+	}
+}

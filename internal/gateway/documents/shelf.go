@@ -25,6 +25,7 @@ import (
 // shelf is the layout of a store. Gateways of release 0.7.0 read and write the same one.
 //
 //	SERVICE/ID/head             the name of the folder of its parts, and its manifest; written last
+//	SERVICE/ID/doubt.N          that part was found damaged when it was read
 //	SERVICE/FOLDER/N.HASH       a part; see folders.go
 //	SERVICE/erased/ID           a tombstone, which outlasts a restore of the ledger
 //	~names/SERVICE/NAME/RECORD  what is known for good of a folder or an ID; see folders.go
@@ -37,12 +38,15 @@ import (
 type shelf struct {
 	store blob.Store
 	// checks bounds the parts that are being read only to be checked.
-	checks *semaphore.Weighted
+	checks        *semaphore.Weighted
+	reads, writes *pace
 }
 
-func newShelf(store blob.Store) shelf { return shelf{store, semaphore.NewWeighted(4 * partsAtOnce)} }
+func newShelf(store blob.Store) shelf {
+	return shelf{store, semaphore.NewWeighted(4 * partsAtOnce), newPace(), newPace()}
+}
 
-const headName = "head"
+const headName, doubtPrefix = "head", "doubt."
 
 var (
 	errErased  = errors.New("the document is erased")
@@ -88,6 +92,30 @@ func (s shelf) get(ctx context.Context, name string, buffer []byte) ([]byte, err
 	return content, err
 }
 
+func (s shelf) putPart(ctx context.Context, name string, part []byte) error {
+	return s.writes.move(ctx, func() error { return s.put(ctx, name, part) })
+}
+
+// getPart returns errDamaged unless the store has the part as it should be. No listing shows a part that has decayed,
+// so that is noted for whoever vouches for the document next.
+func (s shelf) getPart(ctx context.Context, h *head, position int, buffer []byte) (part []byte, _ error) {
+	err := s.reads.move(ctx, func() (err error) {
+		part, err = s.get(ctx, h.partName(position), buffer)
+		return err
+	})
+	if err == nil && !h.Has(position, part) {
+		doubt := fmt.Sprint(h.folderName(), doubtPrefix, position)
+		if noted, _ := s.has(ctx, doubt); !noted {
+			_ = s.put(ctx, doubt, nil) // The next read tries again.
+		}
+		err = errDamaged
+	}
+	if isLost(err) {
+		return nil, fmt.Errorf("part %d of the document: %w", position, errDamaged)
+	}
+	return part, err
+}
+
 func (s shelf) has(ctx context.Context, name string) (bool, error) {
 	_, err := s.get(ctx, name, nil)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -103,7 +131,7 @@ func (s shelf) list(ctx context.Context, folder string) ([]blob.Object, error) {
 }
 
 func (s shelf) destroy(ctx context.Context, folder string, spared ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, bulkWait)
+	ctx, cancel := context.WithTimeout(ctx, destroyWait)
 	defer cancel()
 	return s.store.Destroy(ctx, folder, spared...)
 }
@@ -194,11 +222,11 @@ func (s shelf) damaged(ctx context.Context, h *head, positions []int) ([]int, er
 			}
 			defer s.checks.Release(1)
 			buffer := borrow()
-			part, err := s.get(ctx, h.partName(position), buffer)
+			_, err := s.getPart(ctx, h, position, buffer)
 			if err != nil && !isLost(err) {
 				return err
 			}
-			sound[position] = err == nil && h.Has(position, part)
+			sound[position] = err == nil
 			spare.Put(buffer)
 			return nil
 		})
@@ -210,7 +238,7 @@ func (s shelf) damaged(ctx context.Context, h *head, positions []int) ([]int, er
 // readParts passes on checked parts in order, and reads ahead. prepare runs beside the others' reads, and may change a
 // part in place. A part is valid until take returns.
 func (s shelf) readParts(
-	ctx context.Context, h *head, first, end int, prepare func(position int, part []byte) []byte,
+	ctx context.Context, h *head, first, end, atOnce int, prepare func(position int, part []byte) []byte,
 	take func(part []byte) error,
 ) error {
 	type read struct {
@@ -221,15 +249,12 @@ func (s shelf) readParts(
 	defer cancel()
 	var ahead []chan read
 	for next := first; next < end || len(ahead) > 0; ahead = ahead[1:] {
-		for ; next < end && len(ahead) < partsAtOnce; next++ {
+		for ; next < end && len(ahead) < atOnce; next++ {
 			done, position := make(chan read, 1), next
 			ahead = append(ahead, done)
 			go func() {
 				r := read{buffer: borrow()}
-				r.part, r.err = s.get(ctx, h.partName(position), r.buffer)
-				if errors.Is(r.err, fs.ErrNotExist) || r.err == nil && !h.Has(position, r.part) {
-					r.err = fmt.Errorf("part %d of the document: %w", position, errDamaged)
-				} else if r.err == nil {
+				if r.part, r.err = s.getPart(ctx, h, position, r.buffer); r.err == nil {
 					r.part = prepare(position, r.part)
 				}
 				done <- r

@@ -7,7 +7,10 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -18,6 +21,8 @@ import (
 
 const (
 	sweepEvery = 10 * time.Minute
+	// sweepsAtOnce lets a sweep keep up with some hundred documents a second in a bucket.
+	sweepsAtOnce = 32
 	// looseFor is how long a document may lie in the store with no call.
 	looseFor = 24 * time.Hour
 
@@ -83,27 +88,34 @@ func (k *Keeper) date(ctx context.Context, service, folder string) (marks, error
 	return m, err
 }
 
-// sweeper is the state of one gateway's sweeps.
-type sweeper struct {
-	*Keeper
-	// steadyAt is when a day will have passed since the gateway's clock last leapt, by the clock that never does.
-	steadyAt time.Time
-	last     time.Time
-	claimed  *search
-}
-
 func (k *Keeper) sweepForEver(ctx context.Context) {
-	s := &sweeper{Keeper: k, last: time.Now()}
-	for pause := time.Duration(0); wake.Sleep(ctx, pause); pause = sweepEvery {
-		if err := s.sweep(ctx); err != nil && ctx.Err() == nil {
+	// steadyAt is when a day will have passed since the gateway's clock last leapt, by the clock that never does.
+	var steadyAt time.Time
+	for last, pause := time.Now(), time.Duration(0); wake.Sleep(ctx, pause); pause = sweepEvery {
+		now := time.Now()
+		if now.Round(0).Sub(last.Round(0))-now.Sub(last) > sweepEvery {
+			steadyAt = now.Add(looseFor)
+		}
+		last = now
+		if err := k.sweep(ctx, now, now.After(steadyAt)); err != nil && ctx.Err() == nil {
 			k.Logger.Error("cannot sweep documents", "error", err)
 		}
 	}
 }
 
+// sweeper is one sweep.
+type sweeper struct {
+	*Keeper
+	// now is by the gateway's clock, which counts only if it is steady.
+	now       time.Time
+	steady    bool
+	storeTime func() (time.Time, error)
+	claimed   search
+}
+
 // sweep looks at the folders that no call is known to have had. So its cost does not follow what the store keeps.
-func (s *sweeper) sweep(ctx context.Context) error {
-	objects, err := s.shelf.listAll(ctx, looseFolder)
+func (k *Keeper) sweep(ctx context.Context, now time.Time, steady bool) error {
+	objects, err := k.shelf.listAll(ctx, looseFolder)
 	if err != nil {
 		return err
 	}
@@ -113,36 +125,35 @@ func (s *sweeper) sweep(ctx context.Context) error {
 		folders[name] = cmp.Or(folders[name], new(marks))
 		folders[name].add(object)
 	}
-	s.claimed = new(search)
+	s := &sweeper{Keeper: k, now: now, steady: steady}
+	s.storeTime = sync.OnceValues(func() (time.Time, error) { return k.store.try(ctx) })
+	var sweeping errgroup.Group
+	sweeping.SetLimit(sweepsAtOnce)
 	for name, m := range folders {
 		service, folder, _ := strings.Cut(name, "/")
 		// The writer of a young one may be at work.
-		if _, foreign := document.ParseID(folder); foreign == nil && time.Since(m.written) >= sweepEvery {
-			err = cmp.Or(err, s.sweepFolder(ctx, service, folder, m))
+		if _, foreign := document.ParseID(folder); foreign == nil && now.Sub(m.written) >= sweepEvery && ctx.Err() == nil {
+			sweeping.Go(func() error { return s.sweepFolder(ctx, service, folder, m) })
 		}
 	}
-	return err
+	return sweeping.Wait()
 }
 
 // isOverdue reports whether a day has passed by the gateway's clock, the ledger's and the store's alike. It lists the
 // marks again, since their upload may have gone on.
 func (s *sweeper) isOverdue(ctx context.Context, service, folder string, m *marks) (bool, error) {
-	now := time.Now()
-	if now.Round(0).Sub(s.last.Round(0))-now.Sub(s.last) > sweepEvery {
-		s.steadyAt = now.Add(looseFor)
-	}
-	if s.last = now; now.Before(s.steadyAt) || now.Sub(m.written) < looseFor {
+	if !s.steady || s.now.Sub(m.written) < looseFor {
 		return false, nil
 	}
-	stored, err := s.store.try(ctx)
+	stored, err := s.storeTime()
 	if isFull(err) { // It cannot tell its time, and the sweep is how it gets room.
-		stored = now
+		stored = s.now
 	} else if err != nil {
 		return false, err
 	}
 	again, err := s.shelf.marks(ctx, service, folder)
 	written := later(m.written, again.written)
-	return err == nil && min(now.Sub(written), stored.Sub(written),
+	return err == nil && min(s.now.Sub(written), stored.Sub(written),
 		s.gateway.LedgerTime().Sub(later(written, later(m.since, again.since)))) >= looseFor, err
 }
 
@@ -200,7 +211,7 @@ func (s *sweeper) sweepDocument(ctx context.Context, name copyName, folder strin
 			return false, failed(reply.Failure)
 		}
 	}
-	return true, s.shelf.wipe(ctx, name, s.claimed)
+	return true, s.shelf.wipe(ctx, name, &s.claimed)
 }
 
 // sweepUpload takes one that never ended.

@@ -205,6 +205,8 @@ func (u *upload) run(ctx context.Context, first *ferryv1.UploadRequest, content 
 
 // leave follows an upload that has failed. If it fails too, the sweep takes what is left.
 func (u *upload) leave(ctx context.Context, named bool, why error) {
+	ctx, cancel := context.WithTimeout(ctx, storeWait)
+	defer cancel()
 	switch {
 	case !named && u.id == (document.ID{}): // Nobody can resume it.
 		_ = u.shelf.destroy(ctx, partsOf(u.service, u.folder))
@@ -276,7 +278,7 @@ func (u *upload) resume(ctx context.Context, offset uint64) error {
 	if u.Parts, u.Size = hashes[:offset/document.PartBytes], offset; u.whole == nil {
 		return nil
 	}
-	return u.shelf.readParts(ctx, &u.head, 0, len(u.Parts), asItIs, func(part []byte) error {
+	return u.shelf.readParts(ctx, &u.head, 0, len(u.Parts), partsAtOnce, asItIs, func(part []byte) error {
 		_, err := u.whole.Write(part)
 		return err
 	})
@@ -325,7 +327,7 @@ func (u *upload) receive(ctx context.Context, content *uploadReader) error {
 			if u.earlier != nil && (position >= len(u.earlier.Parts) || u.earlier.Parts[position] != *sum) {
 				return errOtherContent
 			}
-			if err := u.shelf.put(lasting, partName(u.service, u.folder, position, *sum), part); err != nil {
+			if err := u.shelf.putPart(lasting, partName(u.service, u.folder, position, *sum), part); err != nil {
 				return err // The store's client may still be reading the buffer.
 			}
 			u.moved.WithLabelValues("uploaded").Add(float64(len(part)))

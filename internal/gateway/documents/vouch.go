@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,16 +17,14 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/storage/blob"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
-	// A call waits for callWait at most for the store, since others may be behind it on its stream. Its look-up goes
-	// on, so that the next attempt finds the answer. A vote or a completion holds up nothing else.
-	callWait, resultWait = 250 * time.Millisecond, 5 * time.Second
+	// An operation waits for sharedWait at most for the store if others may be behind it. Its look-up goes on, so that
+	// the next attempt finds the answer.
+	sharedWait, loneWait = 250 * time.Millisecond, 5 * time.Second
 	// maxLookups bounds those that are open, and lookupsAtOnce those that are asking the store.
 	maxLookups, lookupsAtOnce = 1 << 14, 128
 	// lateAnswerLasts is how long the answer of a look-up that a call could not wait for is kept for the next attempt.
@@ -38,7 +39,6 @@ type lookups struct {
 }
 
 type lookup struct {
-	name  copyName
 	began time.Time
 	done  chan struct{}
 	// size is zero if the store lacks the document.
@@ -58,7 +58,7 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 	if l := all.open[name]; l != nil {
 		return l
 	}
-	l := &lookup{name: name, began: time.Now(), done: make(chan struct{})}
+	l := &lookup{began: time.Now(), done: make(chan struct{})}
 	if len(all.open) == maxLookups {
 		l.err = errSlowStore
 		close(l.done)
@@ -78,7 +78,7 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 		ctx := context.Background()
 		_ = all.turns.Acquire(ctx, 1) // That context never ends.
 		l.size, l.err = k.sizeToVouch(ctx, name)
-		if all.turns.Release(1); l.err == nil && time.Since(l.began) > callWait {
+		if all.turns.Release(1); l.err == nil && time.Since(l.began) > sharedWait {
 			time.AfterFunc(lateAnswerLasts, forget)
 		} else {
 			forget()
@@ -104,7 +104,7 @@ func (k *Keeper) sizeToVouch(ctx context.Context, name copyName) (uint64, error)
 }
 
 // soundSize is zero unless the store has every part now. Each was checked before the head was written, so only those
-// that have been written since are read.
+// that have been written or doubted since are read.
 func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
 	var objects []blob.Object
 	var listing errgroup.Group
@@ -117,7 +117,12 @@ func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
 		return 0, nil
 	}
 	var checked time.Time
+	var doubted []int
 	for _, object := range objects {
+		position, foreign := strconv.Atoi(strings.TrimPrefix(object.Name, name.folderName()+doubtPrefix))
+		if err == nil && foreign == nil && position >= 0 && position < len(h.Parts) {
+			doubted = append(doubted, position)
+		}
 		if object.Name == name.folderName()+headName {
 			checked = object.Written
 		}
@@ -130,7 +135,7 @@ func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
 	}
 	missing, written := h.survey(partsIn(objects), checked)
 	if len(missing) == 0 {
-		missing, err = s.damaged(ctx, &h, written)
+		missing, err = s.damaged(ctx, &h, slices.Compact(slices.Sorted(slices.Values(append(written, doubted...)))))
 	}
 	if err != nil || len(missing) > 0 {
 		return 0, err
@@ -153,15 +158,19 @@ func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) 
 }
 
 // Vouch gives each attachment of the entries its size, which tells the ledger that the document is durable (A2). One
-// that the store lacks keeps a size of zero, and the ledger refuses its call unless that is saved already.
-func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry) {
+// that the store lacks keeps a size of zero, and the ledger refuses its call unless that is saved already. alone says
+// that nothing waits behind the entries.
+func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry, alone bool) {
 	type claim struct {
 		entry *submit.Entry
 		ref   *document.Ref
 		*lookup
 	}
 	var claims []claim
-	began := time.Now()
+	wait := sharedWait
+	if alone {
+		wait = loneWait
+	}
 	for i := range entries {
 		e := &entries[i]
 		for _, refs := range e.Op.Attached() {
@@ -173,17 +182,9 @@ func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry) {
 		}
 	}
 	for _, c := range claims {
-		wait := resultWait
-		if c.entry.Op.Kind == txn.Send {
-			wait = callWait
-		}
 		var err error
-		c.ref.Size, err = c.await(ctx, wait)
-		for errors.Is(err, errOnItsWay) && time.Since(began)+arrivalPoll < wait && wake.Sleep(ctx, arrivalPoll) {
-			c.ref.Size, err = k.lookUp(c.name).await(ctx, wait)
-		}
-		if err != nil {
-			c.entry.Failure = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, callWait,
+		if c.ref.Size, err = c.await(ctx, wait); err != nil {
+			c.entry.Failure = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, sharedWait,
 				cause.Invalid("the store of documents cannot tell whether it has %s: %.200v", c.ref.ID, err).Message)
 		}
 	}

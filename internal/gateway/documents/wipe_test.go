@@ -112,3 +112,24 @@ func TestA5ABackupThatIsCopiedOverTheStoreIsErasedAgainWithNoRestart(t *testing.
 		t.Error("the part stays")
 	}
 }
+
+func TestA5AHeldBookmarkHoldsUpNoErasure(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	uploads := []*upload{r.upload(), r.upload(), r.upload()}
+	_, _, err := r.carryOutErasures(t.Context())
+	r.must(err)
+	r.place.before = func(verb, name string) error {
+		if verb == "destroy" && name == bookmarkOf(nil) {
+			return errors.New("it is held")
+		}
+		return nil
+	}
+	for _, u := range uploads {
+		r.ledger.erase(u.id)
+	}
+	for _, want := range []uint64{0, 3} {
+		if from, _, err := r.carryOutErasures(t.Context()); err != nil || from != want || r.hasPart(uploads[2]) {
+			t.Errorf("a pass begins at %d, not %d, and gets %v", from, want, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -25,6 +27,9 @@ const workerContract = "worker"
 
 // ballotBytes is where a Ballot takes no further vote, so that it does not hold up the operations of others.
 const ballotBytes = 64 << 10
+
+// longestVouch bounds how long a vote is kept while the store cannot tell whether it has the vote's documents.
+const longestVouch = time.Minute
 
 // Worker returns a service that a worker serves, and that the request's token covers.
 func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
@@ -282,14 +287,31 @@ func (srv *Server) castEach(
 	for i := range ops {
 		entries[i].Op, places[i] = ops[i], i
 	}
-	for {
+	admitted = sync.OnceFunc(admitted)
+	for began := time.Now(); ; {
 		var left []submit.Entry
+		var pause time.Duration
 		refused, replies := srv.gateway.Submit(ctx, entries)
+		// A vote that the store of documents cannot vouch for yet is kept here. To refuse it would end its stream, and
+		// with that the runs of every other pair.
+		awaitsStore := func(e submit.Entry) bool {
+			return e.Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE && e.Op.Kind != txn.Complete &&
+				time.Since(began) < longestVouch && ctx.Err() == nil
+		}
+		kept := make([]bool, len(entries))
+		for i, e := range entries {
+			if kept[i] = awaitsStore(e); kept[i] {
+				refused--
+			}
+		}
 		if refused == 0 {
 			admitted()
 		}
 		for i, r := range replies() {
 			switch {
+			case kept[i]:
+				pause = time.Duration(r.Failure.GetRetryAfterMs()) * time.Millisecond
+				places[len(left)], left = places[i], append(left, submit.Entry{Op: entries[i].Op})
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void += uint32(max(len(entries[i].Op.Votes), 1))
 			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
@@ -304,5 +326,6 @@ func (srv *Server) castEach(
 		if entries = left; len(entries) == 0 {
 			return res, nil
 		}
+		wake.Sleep(ctx, pause)
 	}
 }

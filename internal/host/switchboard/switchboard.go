@@ -55,6 +55,14 @@ type stand struct {
 	end context.CancelFunc
 }
 
+// callOff frees a supplier that may be waiting for a ledger which hangs. One that does not hear it gives up later.
+func (s *stand) callOff(errand uint64) {
+	select {
+	case s.calls <- &carriagev1.StandResponse{Errand: errand}:
+	default:
+	}
+}
+
 type errand struct {
 	number            uint64
 	fetcher, supplier Party
@@ -67,7 +75,7 @@ type errand struct {
 
 // Stand gives a party errands until ctx ends.
 func (b *Board) Stand(ctx context.Context, who Party, send func(*carriagev1.StandResponse) error) error {
-	s := &stand{Party: who, calls: make(chan *carriagev1.StandResponse, sideErrands)}
+	s := &stand{Party: who, calls: make(chan *carriagev1.StandResponse, 2*sideErrands)}
 	s.ctx, s.end = context.WithCancel(ctx)
 	defer s.end()
 	b.join(s)
@@ -99,7 +107,7 @@ func (b *Board) join(s *stand) {
 }
 
 // Fetch passes on the pieces that one party of the other kind supplies.
-func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) error {
+func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) (err error) {
 	e := &errand{fetcher: who, pieces: make(chan *carriagev1.SupplyRequest)}
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	defer e.end(nil)
@@ -110,7 +118,9 @@ func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchReq
 	defer func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		delete(b.errands, e.number)
+		if delete(b.errands, e.number); err != nil {
+			s.callOff(e.number)
+		}
 	}()
 	stalled := time.AfterFunc(patience, func() { e.end(b.unavailable("the document has stopped coming")) })
 	defer stalled.Stop()

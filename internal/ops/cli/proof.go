@@ -59,7 +59,8 @@ func (a *app) proofCommand() *cobra.Command {
 		}
 		proof, err := prove(ctx, args[0], args[1])
 		if err != nil {
-			return hint.Next(err, "only a settled call has a proof; `ferry trace%s %s` shows where this one is",
+			return hint.Next(err, "a proof needs a settled call, and the store if that has documents; "+
+				"`ferry trace%s %s` shows where this call is",
 				a.pathFlags(), hint.Quote(args[1]))
 		}
 		return a.export(cmd, "proof", *out, proof)

@@ -45,6 +45,13 @@ type Links struct {
 	key   ed25519.PrivateKey
 	mu    sync.Mutex
 	links map[ledger.Node]*link
+	// supplies has the *context.CancelFunc of each errandAt that is in progress.
+	supplies sync.Map
+}
+
+type errandAt struct {
+	node   ledger.Node
+	errand uint64
 }
 
 type link struct {
@@ -144,6 +151,8 @@ func (all *Links) Supply(
 	_ = all.Use(node, func(service Service) error { // Whoever fetches asks again.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		all.supplies.Store(errandAt{node, errand}, &cancel)
+		defer all.supplies.CompareAndDelete(errandAt{node, errand}, &cancel)
 		stream, err := service.Supply(ctx)
 		if err != nil {
 			return err
@@ -165,8 +174,22 @@ func (all *Links) Supply(
 // longestErrand frees whoever waits for a ledger that never answers. A slower fetch goes on in another errand.
 const longestErrand = 2 * time.Minute
 
+// Heed hears of an errand that a node has called off.
+type Heed func(errand uint64)
+
+// EndSupply returns the Heed that ends the Supply of a node's errand.
+func (all *Links) EndSupply(node ledger.Node) Heed {
+	return func(errand uint64) {
+		if cancel, open := all.supplies.Load(errandAt{node, errand}); open {
+			(*cancel.(*context.CancelFunc))()
+		}
+	}
+}
+
 // Stand passes on a node's errands until the stream ends.
-func Stand(ctx context.Context, node Service, run func(errand uint64, fetch *carriagev1.FetchRequest)) error {
+func Stand(
+	ctx context.Context, node Service, run func(errand uint64, fetch *carriagev1.FetchRequest), heeds ...Heed,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := node.Stand(ctx, new(carriagev1.StandRequest))
@@ -181,6 +204,10 @@ func Stand(ctx context.Context, node Service, run func(errand uint64, fetch *car
 		}
 		if response.GetFetch() != nil {
 			run(response.GetErrand(), response.GetFetch())
+			continue
+		}
+		for _, heed := range heeds {
+			heed(response.GetErrand())
 		}
 	}
 }

@@ -182,6 +182,7 @@ func (*StandRequest) Descriptor() ([]byte, []int) {
 	return file_ferry_carriage_v1_carriage_proto_rawDescGZIP(), []int{2}
 }
 
+// StandResponse gives an errand. With no `fetch`, it calls that errand off.
 type StandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Errand        uint64                 `protobuf:"varint,1,opt,name=errand,proto3" json:"errand,omitempty"`
