@@ -6,10 +6,36 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/offsite"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
-func (c *chain) noteFence(rules uint32) {
-	c.fenced = c.cfg.History.OffSite && rules >= offsite.FenceRules
+// Fence says how the ledger's blocks under some rules are fenced.
+func (c *Config) Fence(rules uint32) offsite.Grade {
+	return offsite.GradeOf(c.History.Archive, c.History.OffSite, rules)
+}
+
+func (c *chain) noteFence(rules uint32) { c.fence = c.cfg.Fence(rules) }
+
+const needsBucket = "its ledger is off loopback, so it needs off-site blocks in a bucket: run `ferry admin archive " +
+	"LEDGER BUCKET`, or before block 1 set `archive` and `off_site = true` in the network file"
+
+// unguarded says why the node may take no part in the next block, or is "".
+func (n *node) unguarded() string {
+	// A rehearsal's copy of the bucket may be a directory.
+	if n.chain.rules < registry.GuardedRules || n.chain.fence == offsite.Bound || n.cfg.generation.Rehearsal ||
+		n.cfg.OffLoopback == nil || !n.cfg.OffLoopback.Get() {
+		return ""
+	}
+	return needsBucket
+}
+
+// bind comes once a block is attested. Until then the network file may have a mistake that only an edit can mend.
+func (n *node) bind() error {
+	if n.offSite.bound || n.chain.fence != offsite.Bound || n.chain.attested() == 0 || n.cfg.Placement == nil {
+		return nil
+	}
+	n.offSite.bound = true
+	return n.cfg.Placement.Bind()
 }
 
 // depart notes the gates that the node has left. If it has off-site blocks, its keeper closes them.
@@ -19,8 +45,11 @@ func (n *node) depart() (*offsite.Departure, error) {
 	if cfg.History.Archive != nil {
 		site = cfg.Site()
 	}
-	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite,
-		&offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()})
+	openings := &offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()}
+	if cfg.Placement != nil {
+		openings.Edition = cfg.Placement.Archive().GetEdition()
+	}
+	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite, openings)
 	if !cfg.History.OffSite && departure.IsDue() {
 		n.offSite.leaving = departure
 	}
@@ -66,11 +95,11 @@ func whenStopped(err error) error {
 
 // followFence tells the keeper in which seat the node attests the next block, if in any.
 func (n *node) followFence() {
-	if n.chain.fenced {
+	if n.chain.fence.IsFenced() {
 		seat, _ := n.seatOffSite(n.chain.epoch.Root)
 		seat.Root = n.chain.epoch.Root
 		n.offSite.keeper.Fence(seat)
-		n.offSite.alone.Store(n.cfg.History.Archive.IsBucket())
+		n.offSite.alone.Store(n.chain.fence >= offsite.InBucket)
 	} else if n.cfg.History.OffSite && n.chain.rules > 0 {
 		n.offSite.keeper.Prepare()
 	}

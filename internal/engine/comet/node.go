@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -74,6 +75,7 @@ type node struct {
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog
 	offSite   offSite
+	doubt     doubt
 	greetings greetings
 	plan      plan
 	// signerChanged is raised when an outside key begins or ceases to fail.
@@ -84,6 +86,9 @@ type node struct {
 	// began is the last block that it had when it first answered, which is final once hasBegun is set.
 	began    uint64
 	hasBegun bool
+	// searchedAt is the last block that it had when its search began, and awaitsWitness says that this holds it up.
+	searchedAt    int64
+	awaitsWitness bool
 
 	// whole says that the history has no gap.
 	whole, tidied                         bool
@@ -212,6 +217,8 @@ func (n *node) openHost() (err error) {
 		Current:       n.checkCurrent,
 		Decided:       n.decidedState,
 		FenceObstacle: n.fenceObstacle,
+		LacksBucket:   cfg.Fence(registry.GuardedRules) < offsite.Bound,
+		Placement:     cfg.Placement,
 	})
 	if err != nil {
 		return err
