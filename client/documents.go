@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/transport/failover"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -40,14 +44,24 @@ type documentLinks struct {
 	*failover.Set
 	// enrolled has the services for which the ledger is known to refuse a gateway that would drop attachments.
 	enrolled sync.Map
+	// erasedAt is the block of the latest erasure that the app has been told of.
+	erasedAt atomic.Uint64
 }
 
 type documentService = ferryv1connect.DocumentServiceClient
 
-// withDocuments is retry for DocumentService. A gateway that lacks it is left for the next.
-func (c *Client) withDocuments(ctx context.Context, try func(context.Context, *attempt, documentService) error) error {
+// withDocuments is retry for DocumentService. A gateway that lacks it is left for the next, and so is one that has
+// not reached the block at floor.
+func (c *Client) withDocuments(
+	ctx context.Context, floor uint64, try func(context.Context, *attempt, documentService) error,
+) error {
 	lacking, heard := 0, c.heard.Load()
 	return c.retryAt(ctx, c.documents.Set, func(ctx context.Context, a *attempt) error {
+		if floor > 0 {
+			if err := caughtUp(ctx, a, floor); err != nil {
+				return err
+			}
+		}
 		err := try(ctx, a, a.Documents)
 		// The gateway may not have reached the block whose outcome named the document.
 		if heard > 0 && failureOf(err).GetCause() == ferryv1.Cause_CAUSE_NOT_FOUND {
@@ -67,10 +81,10 @@ func (c *Client) withDocuments(ctx context.Context, try func(context.Context, *a
 }
 
 func askOfDocuments[Request, Response any](
-	ctx context.Context, c *Client, req Request, method func(documentService, context.Context, Request) (Response,
-		error),
+	ctx context.Context, c *Client, floor uint64, req Request,
+	method func(documentService, context.Context, Request) (Response, error),
 ) (res Response, err error) {
-	err = c.withDocuments(ctx, func(ctx context.Context, _ *attempt, s documentService) (err error) {
+	err = c.withDocuments(ctx, floor, func(ctx context.Context, _ *attempt, s documentService) (err error) {
 		res, err = method(s, ctx, req)
 		return err
 	})
@@ -96,7 +110,7 @@ func (c *Client) Upload(ctx context.Context, d Document) (*Attachment, error) {
 	}
 	var stored *ferryv1.Document
 	begun := false
-	err = c.withDocuments(ctx, func(ctx context.Context, a *attempt, s documentService) (err error) {
+	err = c.withDocuments(ctx, 0, func(ctx context.Context, a *attempt, s documentService) (err error) {
 		if begun {
 			res, err := s.Resume(ctx, &ferryv1.ResumeRequest{
 				Service: d.Service, Name: d.Name, MediaType: d.MediaType, Upload: first.Upload,
@@ -153,7 +167,8 @@ func sendDocument(
 // Describe returns the name, the media type and the size of one of a service's documents. Like Download, it waits for
 // a result's document that is on its way. An erased one gives a *Refusal with the cause ERASED.
 func (c *Client) Describe(ctx context.Context, service, id string) (*ferryv1.Document, error) {
-	res, err := askOfDocuments(ctx, c, &ferryv1.DescribeRequest{Service: service, Id: id}, documentService.Describe)
+	res, err := askOfDocuments(ctx, c, c.documents.erasedAt.Load(), &ferryv1.DescribeRequest{Service: service, Id: id},
+		documentService.Describe)
 	return res.GetDocument(), err
 }
 
@@ -162,7 +177,8 @@ func (c *Client) Describe(ctx context.Context, service, id string) (*ferryv1.Doc
 func (c *Client) Download(ctx context.Context, service, id string, to io.Writer) (*ferryv1.Document, error) {
 	req := &ferryv1.DownloadRequest{Service: service, Id: id}
 	var described *ferryv1.Document
-	err := c.withDocuments(ctx, func(ctx context.Context, a *attempt, s documentService) error {
+	erasedAt := c.documents.erasedAt.Load()
+	err := c.withDocuments(ctx, erasedAt, func(ctx context.Context, a *attempt, s documentService) error {
 		stream, err := s.Download(ctx, req)
 		if err != nil {
 			return err
@@ -195,21 +211,55 @@ func (c *Client) Download(ctx context.Context, service, id string, to io.Writer)
 // refusal: that attempt may still succeed.
 func (c *Client) Erase(ctx context.Context, service, id string) (*ferryv1.Erasure, error) {
 	var attempts doubt
-	res, err := askOfDocuments(ctx, c, &ferryv1.EraseRequest{Service: service, Id: id},
+	res, err := askOfDocuments(ctx, c, 0, &ferryv1.EraseRequest{Service: service, Id: id},
 		func(s documentService, ctx context.Context, req *ferryv1.EraseRequest) (*ferryv1.EraseResponse, error) {
 			res, err := s.Erase(ctx, req)
 			return res, attempts.note(err)
 		})
+	c.hearOfErasure(res.GetErasure())
 	return res.GetErasure(), attempts.qualify(err)
+}
+
+// hearOfErasure keeps later reads from a gateway that has yet to learn of it.
+func (c *Client) hearOfErasure(e *ferryv1.Erasure) {
+	c.hear(e.GetHeight())
+	for at := &c.documents.erasedAt; ; {
+		if last := at.Load(); last >= e.GetHeight() || at.CompareAndSwap(last, e.GetHeight()) {
+			return
+		}
+	}
 }
 
 // ListErasures yields a service's, oldest first. It ends after any error.
 func (c *Client) ListErasures(ctx context.Context, service string) iter.Seq2[*ferryv1.Erasure, error] {
 	return paged(func(from uint64) ([]*ferryv1.Erasure, uint64, error) {
 		req := &ferryv1.ListErasuresRequest{Service: service, From: from}
-		page, err := askOfDocuments(ctx, c, req, documentService.ListErasures)
+		page, err := askOfDocuments(ctx, c, c.heard.Load(), req, documentService.ListErasures)
+		for _, e := range page.GetErasures() {
+			c.hearOfErasure(e)
+		}
 		return page.GetErasures(), page.GetNext(), err
 	})
+}
+
+// ErrUnsalted comes with a proof that is sound, but cannot prove the content of a document that is on its way or
+// damaged. Get another before erasing that document.
+var ErrUnsalted = errors.New("the proof lacks the salt of a document that is on its way or damaged")
+
+// saltWait is how long a proof waits for its documents. A peer that withholds one must not withhold the proof.
+const saltWait = 5 * time.Second
+
+func (c *Client) awaitSalts(ctx context.Context, req *ferryv1.ProveRequest, res *ferryv1.ProveResponse) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, saltWait)
+	defer cancel()
+	for pauses := (wake.Backoff{First: minPause, Most: time.Second}); len(res.UnsaltedDocuments) > 0; {
+		if !pauses.Wait(ctx) {
+			return []byte(res.Proof), fmt.Errorf("%w: %s", ErrUnsalted, strings.Join(res.UnsaltedDocuments, ", "))
+		} else if later, err := read(ctx, c, req, service.Prove); err == nil {
+			res = later
+		}
+	}
+	return []byte(res.Proof), nil
 }
 
 // checkAttaching fails unless the service is known to have had a document. A gateway of an earlier release drops a

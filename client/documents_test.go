@@ -62,3 +62,43 @@ func TestAnErasureIsNotPassedOffAsRefusedWhileAnAttemptIsUnanswered(t *testing.T
 		}
 	}
 }
+
+// erasingKeeper has erased a document in block 4.
+type erasingKeeper struct {
+	documentService
+	height uint64
+}
+
+func (erasingKeeper) Erase(context.Context, *ferryv1.EraseRequest) (*ferryv1.EraseResponse, error) {
+	return &ferryv1.EraseResponse{Erasure: &ferryv1.Erasure{Height: 4}}, nil
+}
+
+func (g erasingKeeper) ListErasures(
+	context.Context, *ferryv1.ListErasuresRequest,
+) (*ferryv1.ListErasuresResponse, error) {
+	if g.height < 4 {
+		return new(ferryv1.ListErasuresResponse), nil
+	}
+	return &ferryv1.ListErasuresResponse{Erasures: []*ferryv1.Erasure{{Height: 4}}}, nil
+}
+
+func TestAGatewayThatIsBehindCannotHideAnErasure(t *testing.T) {
+	var links []failover.Link
+	for _, height := range []uint64{3, 5} {
+		links = append(links, failover.Link{
+			GatewayServiceClient: lagging{height: height}, Documents: erasingKeeper{height: height}, Conn: talkative{},
+		})
+	}
+	c := &Client{ctx: t.Context(), patience: time.Minute}
+	c.documents.Set = failover.NewSet(links...)
+	if _, err := c.Erase(t.Context(), "", "id"); err != nil {
+		t.Fatal(err)
+	}
+	for _, err := range c.ListErasures(t.Context(), "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	t.Error("the erasure is not listed")
+}

@@ -46,7 +46,7 @@ func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallSta
 }
 
 // Prove returns a call's outcome with its evidence, as the file that `ferry verify` reads. It waits for
-// a saved call to settle.
+// a saved call to settle, and briefly for its documents. See ErrUnsalted.
 func (c *Client) Prove(ctx context.Context, from, key string) ([]byte, error) {
 	return c.prove(ctx, &ferryv1.ProveRequest{Service: from, Key: key})
 }
@@ -67,7 +67,7 @@ func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	return []byte(res.Proof), nil
+	return c.awaitSalts(ctx, req, res)
 }
 
 // ListCalls returns a page of the ended calls that req asks for, oldest first. While the page has a Next,

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 func TestAVoteThatTheStoreCannotVouchForHoldsOnlyItsPair(t *testing.T) {
@@ -30,17 +34,45 @@ func TestAVoteThatTheStoreCannotVouchForHoldsOnlyItsPair(t *testing.T) {
 	_, err = w.port.Send(w.Ctx, call)
 	w.Must(err)
 	w.Until("the worker has voted", func() bool { return offers.Load() > 0 })
+	began := time.Now()
 	for range 10 {
 		w.expectEnd(client.Call{From: "echo", To: "customs/desk", Lane: 1}, 0, "")
 	}
 	// Each time that the worker's stream ends, the call is offered again.
-	if offers.Load() > 2 {
+	if offers.Load() > 2+int64(time.Since(began)/(5*time.Second)) {
 		t.Errorf("the call was offered %d times", offers.Load())
 	}
 	w.Must(os.Rename(w.store("away"), w.store("customs")))
 	if status := w.expectEnd(call, 0, ""); len(status.ResultAttachments) != 1 {
 		t.Errorf("the result has %v", status.ResultAttachments)
 	}
+}
+
+func TestCallsAndVotesLeaveAGatewayThatHasLostItsStore(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	content := random(100)
+	attachments := w.upload(w.port, content)
+	terms, err := w.customs.Upload(w.Ctx, client.Document{Service: "desk", Content: bytes.NewReader(content)})
+	w.Must(err)
+	w.Stop("port.gateway0", "port.gateway1", "customs.gateway0", "customs.gateway1")
+	specs := launch.Specs(w.Layout, slices.DeleteFunc(w.Network.Processes(), func(p netfile.Process) bool {
+		return !strings.HasSuffix(p.Name, ".gateway0")
+	}))
+	for i := range specs {
+		specs[i].Args = append(specs[i].Args, "--documents", t.TempDir())
+	}
+	w.Must(w.Group.StartAll(w.Ctx, specs))
+	w.work(false, func(offer *ferryv1.Offer) client.Vote {
+		if len(offer.Payload) == 0 {
+			return client.Vote{}
+		}
+		return client.Vote{Attachments: []*client.Attachment{terms}}
+	})
+	w.expectEnd(client.Call{From: "echo", To: "customs/desk"}, 0, "")
+	w.Start("port.gateway1", "customs.gateway1")
+	w.expectEnd(client.Call{From: "echo", To: "customs/echo", Attachments: attachments}, 0, "")
+	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Payload: []byte("terms")}, 0, "")
 }
 
 func TestAMemberThatHangsHoldsUpNoOthersDocuments(t *testing.T) {
@@ -55,7 +87,7 @@ func TestAMemberThatHangsHoldsUpNoOthersDocuments(t *testing.T) {
 		})
 		w.Must(err)
 	}
-	w.Eventually("trace 11", "for its document")
+	w.Eventually("trace 11", "which is on its way")
 	w.Pause(w.Process("bank.node0"))
 	w.Start("customs.gateway0", "customs.gateway1")
 	for began := time.Now(); time.Since(began) < 10*time.Second; {

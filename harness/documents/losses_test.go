@@ -220,22 +220,26 @@ func TestA3ADocumentThatIsSentAgainMendsTheReceiversCopy(t *testing.T) {
 	w.expectContent(w.customs, id, content)
 }
 
-func TestAProofWaitsForTheSaltOfAResultsDocument(t *testing.T) {
+func TestAProofIsGivenWhileItsDocumentIsOnItsWayAndSaysWhatItLacks(t *testing.T) {
 	t.Parallel()
 	w := start(t, nil)
-	permit := w.file("permit", random(100))
+	content := random(100)
+	permit := w.file("permit", content)
 	id := strings.TrimSpace(w.OK("document", "put", "customs/desk", permit))
 	part, err := filepath.Glob(filepath.Join(w.store("customs"), "desk", "*", "0.*"))
 	w.Must(err)
 	w.rot(part[0])
 	w.work(false, func(*ferryv1.Offer) client.Vote { return client.Vote{Attachments: []*client.Attachment{{Id: id}}} })
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Key: "k"}, 0, "")
-	_, err = w.Link("port", w.Token("port")).Prove(w.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "k"})
-	if err == nil || !strings.Contains(err.Error(), id) {
-		t.Fatalf("while the document is on its way, a proof gets %v", err)
+	res, err := w.Link("port", w.Token("port")).Prove(w.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "k"})
+	if w.Must(err); !slices.Equal(res.UnsaltedDocuments, []string{id}) {
+		t.Errorf("the gateway says that its proof lacks %v", res.UnsaltedDocuments)
 	}
-	w.rot(part[0])
 	proof := filepath.Join(t.TempDir(), "proof")
+	w.Expect("proof port/echo k --out "+proof, 1, id, "before you erase")
+	w.OK("verify", proof)
+	w.rot(part[0])
+	w.expectContent(w.port, id, content)
 	w.OK("proof", "port/echo", "k", "--out", proof)
 	w.OK("document", "erase", "port/echo", id)
 	w.OK("verify", proof, "--attachment", permit)

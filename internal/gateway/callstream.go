@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/await"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -34,6 +35,7 @@ type callStream struct {
 	// total is the number of calls once the app has sent its last, and -1 until then.
 	total    atomic.Int64
 	wantPlan atomic.Bool
+	opened   time.Time
 }
 
 // CallStream implements the API.
@@ -42,6 +44,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 		return err
 	}
 	s := &callStream{gateway: g, stream: stream, box: submit.NewMailbox(&grantOf(ctx).held), drained: wake.NewSignal()}
+	s.opened = time.Now()
 	s.total.Store(-1)
 	s.waits = g.waiters.Stream(g.name, &g.awaited, grantOf(ctx).waitsFor(onStreams), s.box.Signal)
 	defer s.waits.Close()
@@ -86,7 +89,7 @@ func (s *callStream) receive(ctx context.Context) error {
 		}
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			entries = appendSends(entries[:0], t, calls...)
-			s.vet(ctx, entries, false)
+			s.vet(ctx, entries, documents.OfStream(s.opened))
 			s.submitter.Add(s.box, position, entries)
 			clear(entries)
 			position += uint64(len(calls))

@@ -73,8 +73,13 @@ func attach(op *txn.Op, named ...[]*ferryv1.Attachment) *ferryv1.Failure {
 }
 
 // addSalts lets a file be checked against the documents that a proof names.
-func (g *gateway) addSalts(ctx context.Context, exported *proof.Proof) (err error) {
+func (g *gateway) addSalts(ctx context.Context, exported *proof.Proof) (unsalted []string, err error) {
 	service, refs := exported.Documents()
-	exported.Salts, err = g.documents.Salts(ctx, service, refs)
-	return err
+	if len(refs) > 0 {
+		if _, failure := g.registered(ctx, service); failure != nil {
+			return nil, cause.Error(failure)
+		}
+	}
+	exported.Salts, unsalted, err = g.documents.Salts(ctx, service, refs)
+	return unsalted, err
 }

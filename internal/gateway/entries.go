@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -76,7 +77,11 @@ func (g *gateway) await(ctx context.Context, entries ...submit.Entry) []submit.R
 // enter submits the entries, and counts those that the gateway itself refuses. replies waits for all.
 func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply) {
 	// A worker has only so many requests on their way, so other votes wait behind even a lone one.
-	g.vet(ctx, entries, len(entries) == 1 && !entries[0].Op.IsBallot() && entries[0].Op.Kind != txn.Vote)
+	company := documents.Shared
+	if len(entries) == 1 && !entries[0].Op.IsBallot() && entries[0].Op.Kind != txn.Vote {
+		company = documents.Alone
+	}
+	g.vet(ctx, entries, company)
 	return g.add(ctx, submit.NewMailbox(&grantOf(ctx).held), entries)
 }
 

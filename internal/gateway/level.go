@@ -7,6 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/documents"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -94,7 +95,7 @@ func (g *gateway) watchLag(ctx context.Context) {
 
 // vet refuses the entries that the request's token may no longer be good for, and takes back a refusal that a later
 // registry might not give. A request may have been long in arriving.
-func (g *gateway) vet(ctx context.Context, entries []submit.Entry, alone bool) {
+func (g *gateway) vet(ctx context.Context, entries []submit.Entry, company documents.Company) {
 	level := g.level
 	for i := range entries {
 		if entries[i].Failure.GetCause() == ferryv1.Cause_CAUSE_NOT_PERMITTED {
@@ -109,7 +110,7 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry, alone bool) {
 		failure = cause.Unavailable("the token has changed; send the request again")
 	}
 	g.refuseEarlyForms(ctx, entries)
-	g.documents.Vouch(ctx, entries, alone)
+	g.documents.Vouch(ctx, entries, company)
 	for i := 0; failure != nil && i < len(entries); i++ {
 		entries[i].Failure = failure
 	}

@@ -85,9 +85,10 @@ func (g *gateway) export(
 		// The block exists, so this is the failure of a node which is down or behind.
 		return nil, cause.Error(cmp.Or(archiveFailure(err), cause.Unavailable("cannot read the proof: "+err.Error())))
 	}
-	if err := g.addSalts(ctx, exported); err != nil {
+	unsalted, err := g.addSalts(ctx, exported)
+	if err != nil {
 		return nil, err
 	}
 	encoded, err := json.MarshalIndent(exported, "", "  ")
-	return &ferryv1.ProveResponse{Proof: string(encoded)}, err
+	return &ferryv1.ProveResponse{Proof: string(encoded), UnsaltedDocuments: unsalted}, err
 }

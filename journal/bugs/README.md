@@ -105,6 +105,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [claim-in-capitals-is-the-subject](claim-in-capitals-is-the-subject.md): A claim named `Sub` passed for the subject.
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
+- [client-stays-with-a-gateway-that-lost-its-store](client-stays-with-a-gateway-that-lost-its-store.md): Clients stayed with a gateway that had lost its store.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
@@ -222,6 +223,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-proof-crashes-the-adapters](false-proof-crashes-the-adapters.md): One false answer from a full node ended every adapter beside it.
 - [faltering-ledger-is-refused-as-overload](faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [far-votes-halt-the-ledger](far-votes-halt-the-ledger.md): A flood of one validator's votes halted or stalled its ledger.
+- [faulty-relays-take-all-loans](faulty-relays-take-all-loans.md): Two faulty relays stopped all of a member's documents.
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
@@ -277,6 +279,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-member-stops-others-documents](hung-member-stops-others-documents.md): One member that hung stopped documents between two others.
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
@@ -306,6 +309,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [keyless-client-locks-out-relays](keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [kill-ends-a-rest-and-halts-the-ledger](kill-ends-a-rest-and-halts-the-ledger.md): Killing a node ended a rest, and halted its ledger for two minutes.
 - [killed-peer-forgets-later-blocks](killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lagging-gateway-hides-an-erasure](lagging-gateway-hides-an-erasure.md): A gateway that was behind could hide an erasure from the Go client.
 - [lagging-gateway-keeps-its-streams](lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
 - [lagging-gateway-obeys-a-revoked-token](lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
 - [lagging-spare-keeps-ledger-halted](lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
@@ -391,6 +395,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-data-is-not-durable](moved-data-is-not-durable.md): A node built on files that had not reached its disk.
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
+- [narrow-link-stores-no-document](narrow-link-stores-no-document.md): Nothing was stored over a narrow link to the bucket.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
@@ -834,6 +839,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
 - [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
+- [unvouched-vote-ends-the-workers-stream](unvouched-vote-ends-the-workers-stream.md): A vote that the store could not vouch for ended its worker's stream.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.

@@ -8,4 +8,4 @@
 
 **Fix.** An erasure that fails is noted in the store as owed, and the bookmark goes on. Another loop tries those each minute, and `doctor` shows how many there are. Periods, the log and the sweep each have a loop of their own.
 
-**Test.** `TestA5AnErasureThatCannotBeDoneHoldsUpNoOtherAndIsShown`.
+**Test.** `TestA5AnErasureThatCannotBeDoneHoldsUpNoOtherAndIsShown` and `TestA5AHeldBookmarkHoldsUpNoErasure`.

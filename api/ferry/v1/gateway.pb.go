@@ -2860,9 +2860,11 @@ func (x *ProveRequest) GetHeight() uint64 {
 type ProveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The JSON file that `ferry verify` reads.
-	Proof         string `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof string `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The documents that are on their way or damaged. This proof has no salt for them, so get another before erasing one.
+	UnsaltedDocuments []string `protobuf:"bytes,2,rep,name=unsalted_documents,json=unsaltedDocuments,proto3" json:"unsalted_documents,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProveResponse) Reset() {
@@ -2900,6 +2902,13 @@ func (x *ProveResponse) GetProof() string {
 		return x.Proof
 	}
 	return ""
+}
+
+func (x *ProveResponse) GetUnsaltedDocuments() []string {
+	if x != nil {
+		return x.UnsaltedDocuments
+	}
+	return nil
 }
 
 type QueryRequest struct {
@@ -5459,9 +5468,10 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"withParent\x12\"\n" +
 	"\x04pair\x18\x04 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06height\x18\x06 \x01(\x04R\x06height\"%\n" +
+	"\x06height\x18\x06 \x01(\x04R\x06height\"T\n" +
 	"\rProveResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\tR\x05proof\"~\n" +
+	"\x05proof\x18\x01 \x01(\tR\x05proof\x12-\n" +
+	"\x12unsalted_documents\x18\x02 \x03(\tR\x11unsaltedDocuments\"~\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12\x12\n" +

@@ -81,37 +81,45 @@ func (k *Keeper) inTurn(service string, transfer func() error) error {
 	return transfer()
 }
 
-// find returns a document that the service may read. It asks the ledger first, which may have an erasure that the
-// store has yet to carry out.
-func (k *Keeper) find(ctx context.Context, service, id string) (h head, err error) {
+// await is find for a request that can wait a little.
+func (k *Keeper) await(ctx context.Context, service, id string) (head, error) {
 	name, err := k.nameOf(ctx, service, id)
 	if err != nil {
-		return h, err
+		return head{}, err
 	}
 	for began := time.Now(); ; {
-		record, err := k.record(ctx, name)
-		if err != nil {
+		if h, err := k.find(ctx, name); !errors.Is(err, errOnItsWay) {
 			return h, err
-		} else if e := record.Erasure; e != nil {
-			return h, fmt.Errorf("%w, since block %d, by %s", errErased, e.Height, e.By)
-		}
-		if h, err = k.shelf.readHead(ctx, name); !errors.Is(err, fs.ErrNotExist) {
-			return h, err
-		}
-		switch erased, err := k.shelf.has(ctx, name.tombstone()); {
-		case err != nil:
-			return h, err
-		case erased:
-			return h, errErased
-		case record.Held && !record.Wanted:
-			return h, fmt.Errorf("document %s: %w", name.id, errDamaged)
-		case !record.Wanted:
-			return h, name.notFound()
-		case time.Since(began) > arrivalWait || !wake.Sleep(ctx, min(time.Since(began)+firstRetry, arrivalPoll)):
+		} else if time.Since(began) > arrivalWait || !wake.Sleep(ctx, min(time.Since(began)+firstRetry, arrivalPoll)) {
 			return h, failed(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, arrivalPoll,
 				"the document is on its way; `ferry doctor` tells if it is stuck"))
 		}
 	}
+}
+
+// find returns a document that the service may read. It asks the ledger first, which may have an erasure that the
+// store has yet to carry out.
+func (k *Keeper) find(ctx context.Context, name copyName) (h head, _ error) {
+	record, err := k.record(ctx, name)
+	if err != nil {
+		return h, err
+	} else if e := record.Erasure; e != nil {
+		return h, fmt.Errorf("%w, since block %d, by %s", errErased, e.Height, e.By)
+	}
+	if h, err = k.shelf.readHead(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+		return h, err
+	}
+	switch erased, err := k.shelf.has(ctx, name.tombstone()); {
+	case err != nil:
+		return h, err
+	case erased:
+		return h, errErased
+	case record.Wanted:
+		return h, errOnItsWay
+	case record.Held:
+		return h, fmt.Errorf("document %s: %w", name.id, errDamaged)
+	}
+	return h, name.notFound()
 }
 
 func (n copyName) notFound() error {
@@ -120,7 +128,7 @@ func (n copyName) notFound() error {
 
 // Describe implements the API.
 func (k *Keeper) Describe(ctx context.Context, req *ferryv1.DescribeRequest) (*ferryv1.DescribeResponse, error) {
-	h, err := k.find(ctx, req.Service, req.Id)
+	h, err := k.await(ctx, req.Service, req.Id)
 	if err != nil {
 		return nil, k.explain(err)
 	}
@@ -131,7 +139,7 @@ func (k *Keeper) Describe(ctx context.Context, req *ferryv1.DescribeRequest) (*f
 func (k *Keeper) Download(
 	ctx context.Context, req *ferryv1.DownloadRequest, stream ferryv1connect.DocumentServiceDownloadServerStream,
 ) error {
-	h, err := k.find(ctx, req.Service, req.Id)
+	h, err := k.await(ctx, req.Service, req.Id)
 	if err != nil {
 		return k.explain(err)
 	} else if req.Offset > h.Size {
@@ -235,28 +243,25 @@ func (k *Keeper) ListErasures(
 	return page, nil
 }
 
-// Salts returns those of a service's documents that are not erased, by ID. It fails while one is on its way, since a
-// proof that lacks its salt could not prove it.
-func (k *Keeper) Salts(ctx context.Context, service string, refs document.Refs) (map[string][]byte, error) {
+// Salts returns those of a service's documents that are not erased, by ID, and the IDs whose salts it cannot give now.
+// It waits for none, or a peer could withhold the proof of its own result.
+func (k *Keeper) Salts(
+	ctx context.Context, service string, refs document.Refs,
+) (salts map[string][]byte, unsalted []string, _ error) {
 	if k.store == nil || len(refs) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
-	salts := map[string][]byte{}
+	salts = map[string][]byte{}
 	for _, ref := range refs {
-		switch h, err := k.find(ctx, service, ref.ID.String()); {
+		h, err := k.find(ctx, copyName{service, ref.ID})
+		switch known, _ := errors.AsType[failureError](err); {
 		case err == nil:
 			salts[ref.ID.String()] = h.describe().Salt
-		case errors.Is(err, errErased) || errors.Is(err, errDamaged):
-		default:
-			switch known, _ := errors.AsType[failureError](err); known.GetCause() {
-			case ferryv1.Cause_CAUSE_NOT_FOUND:
-			case ferryv1.Cause_CAUSE_NOT_SETTLED:
-				return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, arrivalPoll, fmt.Sprintf(
-					"the proof waits for document %s, which is on its way; erase that to do without it", ref.ID)))
-			default:
-				return nil, k.explain(err)
-			}
+		case errors.Is(err, errOnItsWay) || errors.Is(err, errDamaged):
+			unsalted = append(unsalted, ref.ID.String())
+		case !errors.Is(err, errErased) && known.GetCause() != ferryv1.Cause_CAUSE_NOT_FOUND:
+			return nil, nil, k.explain(err)
 		}
 	}
-	return salts, nil
+	return salts, unsalted, nil
 }

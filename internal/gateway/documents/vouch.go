@@ -157,20 +157,35 @@ func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) 
 	}
 }
 
+// Company says what comes to a gateway with some operations, and would suffer with them.
+type Company int
+
+const (
+	// Alone is for a request that has one operation, and Shared for any other.
+	Alone Company = iota
+	Shared
+	// Newcomer is for a stream that has only just been opened. It is not sent on to the next gateway, whose store may
+	// be failing too, before its other calls have had some time.
+	Newcomer
+)
+
+// OfStream returns the company of the calls on a stream.
+func OfStream(opened time.Time) Company {
+	if time.Since(opened) < loneWait {
+		return Newcomer
+	}
+	return Shared
+}
+
 // Vouch gives each attachment of the entries its size, which tells the ledger that the document is durable (A2). One
-// that the store lacks keeps a size of zero, and the ledger refuses its call unless that is saved already. alone says
-// that nothing waits behind the entries.
-func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry, alone bool) {
+// that the store lacks keeps a size of zero, and the ledger refuses its call unless that is saved already.
+func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry, company Company) {
 	type claim struct {
 		entry *submit.Entry
 		ref   *document.Ref
 		*lookup
 	}
 	var claims []claim
-	wait := sharedWait
-	if alone {
-		wait = loneWait
-	}
 	for i := range entries {
 		e := &entries[i]
 		for _, refs := range e.Op.Attached() {
@@ -181,11 +196,22 @@ func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry, alone bool) 
 			}
 		}
 	}
+	wait := sharedWait
+	if company == Alone {
+		wait = loneWait
+	}
 	for _, c := range claims {
 		var err error
-		if c.ref.Size, err = c.await(ctx, wait); err != nil {
-			c.entry.Failure = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, sharedWait,
-				cause.Invalid("the store of documents cannot tell whether it has %s: %.200v", c.ref.ID, err).Message)
+		if c.ref.Size, err = c.await(ctx, wait); err == nil {
+			continue
 		}
+		// A failure may be this gateway's alone, and clients turn to another only from one that is unavailable.
+		why := ferryv1.Cause_CAUSE_UNAVAILABLE
+		if company == Newcomer || errors.Is(err, errOnItsWay) ||
+			errors.Is(err, errSlowStore) && time.Since(c.began) < loneWait {
+			why = ferryv1.Cause_CAUSE_BACKPRESSURE
+		}
+		c.entry.Failure = cause.Retryable(why, sharedWait,
+			cause.Invalid("the store of documents cannot tell whether it has %s: %.200v", c.ref.ID, err).Message)
 	}
 }

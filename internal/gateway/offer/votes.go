@@ -28,8 +28,10 @@ const workerContract = "worker"
 // ballotBytes is where a Ballot takes no further vote, so that it does not hold up the operations of others.
 const ballotBytes = 64 << 10
 
-// longestVouch bounds how long a vote is kept while the store cannot tell whether it has the vote's documents.
-const longestVouch = time.Minute
+// longestVouch is how long a vote is kept while the store cannot tell whether it has the vote's documents. A refusal
+// ends the worker's stream, with the runs of every other pair. But only that takes the worker to another gateway, whose
+// store may be sound.
+const longestVouch = 10 * time.Second
 
 // Worker returns a service that a worker serves, and that the request's token covers.
 func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
@@ -292,15 +294,12 @@ func (srv *Server) castEach(
 		var left []submit.Entry
 		var pause time.Duration
 		refused, replies := srv.gateway.Submit(ctx, entries)
-		// A vote that the store of documents cannot vouch for yet is kept here. To refuse it would end its stream, and
-		// with that the runs of every other pair.
-		awaitsStore := func(e submit.Entry) bool {
-			return e.Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE && e.Op.Kind != txn.Complete &&
-				time.Since(began) < longestVouch && ctx.Err() == nil
+		patient := time.Since(began) < longestVouch && ctx.Err() == nil
+		kept := func(e *submit.Entry) bool {
+			return e.Failure != nil && e.Op.Attached() != nil && e.Op.Kind != txn.Complete && patient
 		}
-		kept := make([]bool, len(entries))
-		for i, e := range entries {
-			if kept[i] = awaitsStore(e); kept[i] {
+		for i := range entries {
+			if kept(&entries[i]) {
 				refused--
 			}
 		}
@@ -309,8 +308,8 @@ func (srv *Server) castEach(
 		}
 		for i, r := range replies() {
 			switch {
-			case kept[i]:
-				pause = time.Duration(r.Failure.GetRetryAfterMs()) * time.Millisecond
+			case kept(&entries[i]):
+				pause = time.Duration(max(r.Failure.GetRetryAfterMs(), 100)) * time.Millisecond
 				places[len(left)], left = places[i], append(left, submit.Entry{Op: entries[i].Op})
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void += uint32(max(len(entries[i].Op.Votes), 1))

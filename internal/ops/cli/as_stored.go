@@ -102,5 +102,9 @@ func (a *app) exportStored(cmd *cobra.Command, path string, exported *proof.Proo
 	if err != nil {
 		return err
 	}
+	if _, refs := exported.Documents(); len(refs) > 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), "This proof names documents, and cannot prove their content: only a gateway "+
+			"has their salts.")
+	}
 	return a.export(cmd, "proof", path, encoded)
 }

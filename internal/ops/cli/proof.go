@@ -47,23 +47,23 @@ func (a *app) proofCommand() *cobra.Command {
 		if *caller != "" {
 			proof, err := c.ProveVerdict(ctx, &ferryv1.Pair{From: *caller, To: args[0], Lane: uint32(*lane)},
 				*index, *height)
-			if err != nil {
+			if proof == nil {
 				return hint.Next(err, "`ferry calls%s %s --incoming` lists each decided call's index and height",
 					a.pathFlags(), hint.Quote(args[0]))
 			}
-			return a.export(cmd, "proof", *out, proof)
+			return a.exportProof(cmd, *out, proof, err)
 		}
 		prove := c.Prove
 		if *withParent {
 			prove = c.ProveWithParent
 		}
 		proof, err := prove(ctx, args[0], args[1])
-		if err != nil {
+		if proof == nil {
 			return hint.Next(err, "a proof needs a settled call, and the store if that has documents; "+
 				"`ferry trace%s %s` shows where this call is",
 				a.pathFlags(), hint.Quote(args[1]))
 		}
-		return a.export(cmd, "proof", *out, proof)
+		return a.exportProof(cmd, *out, proof, err)
 	})
 	return a.orStored(cmd, func(s *process.Stored, service string, args []string) error {
 		if peer, from, _ := strings.Cut(*caller, "/"); *caller != "" {
@@ -77,6 +77,14 @@ func (a *app) proofCommand() *cobra.Command {
 		}
 		return a.exportStored(cmd, *out, exported, err)
 	})
+}
+
+// exportProof writes a proof that lacks a salt too, and then fails, so that no script goes on to erase that document.
+func (a *app) exportProof(cmd *cobra.Command, path string, proof []byte, unsalted error) error {
+	if err := a.export(cmd, "proof", path, proof); err != nil {
+		return err
+	}
+	return hint.Next(unsalted, "this proof is good for the call; get another before you erase that document")
 }
 
 // export writes what `verify` reads to a file, or to standard output if there is no path.
