@@ -249,7 +249,9 @@ var ErrUnsalted = errors.New("the proof lacks the salt of a document that is on 
 // saltWait is how long a proof waits for its documents. A peer that withholds one must not withhold the proof.
 const saltWait = 5 * time.Second
 
-func (c *Client) awaitSalts(ctx context.Context, req *ferryv1.ProveRequest, res *ferryv1.ProveResponse) ([]byte, error) {
+func (c *Client) awaitSalts(
+	ctx context.Context, req *ferryv1.ProveRequest, res *ferryv1.ProveResponse,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, saltWait)
 	defer cancel()
 	for pauses := (wake.Backoff{First: minPause, Most: time.Second}); len(res.UnsaltedDocuments) > 0; {

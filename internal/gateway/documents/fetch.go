@@ -42,8 +42,8 @@ const (
 
 // lender is what the gateway has learnt of the way to one peer's documents.
 type lender struct {
-	// While pieces come late, a fetch also needs alone. So a peer that hangs holds one place at the node and at a relay,
-	// and a narrow path is not shared until none of its fetches brings a piece in time.
+	// While pieces come late, a fetch also needs alone. So a peer that hangs holds one place at a relay, and a
+	// narrow path is not shared until none of its fetches brings a piece in time.
 	turns, alone *semaphore.Weighted
 	// choice picks a node here, a relay, and a node and a gateway there. It stays until that path fails or crawls.
 	choice atomic.Uint32

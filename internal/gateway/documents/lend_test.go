@@ -16,6 +16,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/document"
 )
@@ -81,7 +82,7 @@ func TestOneNodesErrandsTakeNoRoomFromAnothersAndEndWhenCalledOff(t *testing.T) 
 		nodes = append(nodes, ledger.Node{Address: listener.Addr().String(), Key: identity.Public(key)})
 	}
 	loans := stalledLedger{begun: make(chan struct{}, all), ended: make(chan struct{}, all)}
-	k := New(loans, Config{Nodes: ledger.NewList(nodes), Key: identity.NewKey(), Metrics: prometheus.NewRegistry()})
+	k := New(loans, Config{Nodes: live.Of(nodes), Key: identity.NewKey(), Metrics: prometheus.NewRegistry()})
 	running.Go(func() { k.lendForEver(ctx) })
 	count := func(what string, events chan struct{}) {
 		for n := range all {

@@ -131,8 +131,8 @@ func (k *Keeper) sweep(ctx context.Context, now time.Time, steady bool) error {
 	sweeping.SetLimit(sweepsAtOnce)
 	for name, m := range folders {
 		service, folder, _ := strings.Cut(name, "/")
-		// The writer of a young one may be at work.
-		if _, foreign := document.ParseID(folder); foreign == nil && now.Sub(m.written) >= sweepEvery && ctx.Err() == nil {
+		young := now.Sub(m.written) < sweepEvery // Its writer may be at work.
+		if _, foreign := document.ParseID(folder); foreign == nil && !young && ctx.Err() == nil {
 			sweeping.Go(func() error { return s.sweepFolder(ctx, service, folder, m) })
 		}
 	}

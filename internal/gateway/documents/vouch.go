@@ -161,8 +161,9 @@ func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) 
 type Company int
 
 const (
-	// Alone is for a request that has one operation, and Shared for any other.
+	// Alone is for a request that has one operation.
 	Alone Company = iota
+	// Shared is for any other.
 	Shared
 	// Newcomer is for a stream that has only just been opened. It is not sent on to the next gateway, whose store may
 	// be failing too, before its other calls have had some time.
