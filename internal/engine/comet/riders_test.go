@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -82,6 +83,18 @@ func TestADoubtRidesOnlyUnderRules8(t *testing.T) {
 		if got := doubting.encode(broker.NewestRules).decode(2); got.doubt != doubting.doubt ||
 			!reflect.DeepEqual(got.passed, passed) {
 			t.Errorf("they come back as %+v", got)
+		}
+	}
+}
+
+func TestR24NoProposerDoubtsMoreThanItsBlockOrDelaysTimersWhereItMayLie(t *testing.T) {
+	said := broker.Doubt{Leapt: time.Minute, Unseen: math.MaxInt64}
+	for validators, want := range map[int]broker.Doubt{
+		1: {Leapt: time.Minute, Unseen: 59 * time.Minute}, 3: {Leapt: time.Minute, Unseen: 59 * time.Minute},
+		4: {Unseen: time.Hour},
+	} {
+		if got := heededDoubt(said, time.Hour, validators); got != want {
+			t.Errorf("with %d validators the block doubts %+v", validators, got)
 		}
 	}
 }
