@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -56,6 +55,7 @@ type grant struct {
 type shares struct {
 	// requests and uploads are its parts of the gateway's allowances.
 	requests, uploads atomic.Int64
+	connections       quota.Connections
 	// waits has its part for each peer, as an *atomic.Int64.
 	waits sync.Map
 	held  submit.Usage
@@ -63,6 +63,21 @@ type shares struct {
 	historyReads chan struct{}
 	// reads has one for each of its reads in turn, and archiveReads for each look-up that waits for the archive.
 	reads, archiveReads chan struct{}
+	// queries has one for each of its queries at the ledger, and inboxReads for each read that its workers need.
+	queries, inboxReads chan struct{}
+	lookups             sharedLookups
+	// memory is its part of the gateway's, and roomLine has a value while one of its requests looks for room there.
+	memory   quota.Holdings
+	roomLine chan struct{}
+}
+
+func newShares() *shares {
+	turns := func(count int) chan struct{} { return make(chan struct{}, count) }
+	return &shares{
+		historyReads: turns(maxHistoryReads), reads: turns(maxTokenReads), archiveReads: turns(maxTokenArchiveReads),
+		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2), roomLine: turns(1),
+		lookups: sharedLookups{slots: turns(lookupReads)},
+	}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -76,10 +91,7 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	for _, token := range r.Tokens {
 		t := next.grants[token.Credential()]
 		if t == nil {
-			t = &grant{ledger: g.name, services: map[string]bool{}, readOnly: token.ReadOnly, shares: &shares{
-				historyReads: make(chan struct{}, maxHistoryReads), reads: make(chan struct{}, maxTokenReads),
-				archiveReads: make(chan struct{}, maxTokenArchiveReads),
-			}}
+			t = &grant{ledger: g.name, services: map[string]bool{}, readOnly: token.ReadOnly, shares: newShares()}
 			t.held.Token = txn.TokenIDOf(token.Hash)
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Credential()] = t
@@ -195,6 +207,12 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
+		leave, ok := t.connections.Enter(&g.connections, wireOf(ctx).connection)
+		if !ok {
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
+				"the token has used its share of the %d connections; use HTTP/2", g.connections.Limit)))
+		}
+		defer leave()
 		defer rpcserver.Hold(ctx)()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, grantKey{}, t))
 		defer cancel()
@@ -278,18 +296,4 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 		t = t.endingWith(caller)
 	}
 	return t, nil
-}
-
-type controllerKey struct{}
-
-// withInterrupt lets a handler call interrupt.
-func withInterrupt(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
-	})
-}
-
-// interrupt fails a Receive in progress, which the end of a context does not.
-func interrupt(ctx context.Context) {
-	_ = ctx.Value(controllerKey{}).(*http.ResponseController).SetReadDeadline(time.Unix(1, 0))
 }
