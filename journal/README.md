@@ -233,6 +233,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
 - [renewals](renewals.md): a whole stall limit for each copy of a worker, and why kept lots were undone.
+- [holes-that-stay](holes-that-stay.md): why retired keys, a copy of a signer's state and a few other holes have no fix short of a new feature.
 - [record-approvers](record-approvers.md): how peers check that a member's admins have approved its record or its settlement.
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.

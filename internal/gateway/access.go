@@ -224,6 +224,9 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 
 		body := quota.UploadOf(ctx)
 		stream = body.Meter(stream, &t.uploads)
+		if spec.StreamType == connect.StreamTypeUnary {
+			stream = unaryStream{stream, t}
+		}
 		if unaryReads[spec.Procedure] {
 			stream = g.recheckedStream(ctx, stream)
 		}

@@ -21,6 +21,19 @@ var unaryReads = map[string]bool{
 	ferryv1connect.GatewayServiceListOpenPairsProcedure: true,
 }
 
+// unaryStream refuses a request whose token has ended by the time that all of it has come.
+type unaryStream struct {
+	connect.ServerStream
+	token *grant
+}
+
+func (s unaryStream) Receive(message any) error {
+	if err := s.ServerStream.Receive(message); err != nil {
+		return err
+	}
+	return s.token.ended()
+}
+
 // readStream checks the token again before it sends an answer.
 type readStream struct {
 	connect.ServerStream

@@ -188,6 +188,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
 - [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
+- [early-record-shows-the-archive](early-record-shows-the-archive.md): A record of an early release showed anyone the archive's address.
 - [early-streams-cut-a-gateway-off](early-streams-cut-a-gateway-off.md): Idle streams of early offers cut their gateway off.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
@@ -208,6 +209,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
+- [failed-rotation-leaves-its-keys](failed-rotation-leaves-its-keys.md): A rotation that was never sent left its new keys.
 - [failed-sign-passes-for-a-signed-settlement](failed-sign-passes-for-a-signed-settlement.md): After a `settlement sign` that failed, `restore` said that one was signed.
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
@@ -334,6 +336,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
 - [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
+- [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
@@ -427,6 +430,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [nodes-can-open-the-admins-signer](nodes-can-open-the-admins-signer.md): Nodes could open the admins' signer.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
@@ -731,6 +735,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-signs-the-survivors-outcome](settlement-signs-the-survivors-outcome.md): A settlement signed an outcome that the survivor had made up.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
+- [several-signers-lock-a-token](several-signers-lock-a-token.md): Several signers could lock a token together.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
@@ -865,6 +870,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [varying-round-trips-keep-runs-short](varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
 - [verify-accepts-an-abandoned-history](verify-accepts-an-abandoned-history.md): With a flag, `verify` accepted a proof from an abandoned history.
 - [verify-confirms-forged-time](verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
+- [verify-passes-over-its-settlement-file](verify-passes-over-its-settlement-file.md): `verify --settlement` passed with a file that did not exist.
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.

@@ -15,16 +15,16 @@ func TestARequestWhoseBodyOutlastsItsLoginIsToldSo(t *testing.T) {
 	token := issuer.Token("payroll")
 	body, sending := io.Pipe()
 	go func() {
-		_, _ = io.WriteString(sending, `{"from": "echo", `)
+		_, _ = io.WriteString(sending, `{"calls": [{"from": "echo", `)
 		for err := error(nil); n.Ctx.Err() == nil && (err == nil || !strings.Contains(err.Error(), "has expired")); {
 			time.Sleep(50 * time.Millisecond)
 			err = info(n, token)
 		}
-		_, _ = io.WriteString(sending, `"to": "bank/echo", "key": "late"}`)
+		_, _ = io.WriteString(sending, `"to": "bank/echo", "key": "late"}]}`)
 		_ = sending.Close()
 	}()
 	request, err := http.NewRequestWithContext(n.Ctx, http.MethodPost,
-		"https://"+n.Gateways("port")[0].Address+"/ferry.v1.GatewayService/Call", body)
+		"https://"+n.Gateways("port")[0].Address+"/ferry.v1.GatewayService/CallBatch", body)
 	n.Must(err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set("Content-Type", "application/json")
