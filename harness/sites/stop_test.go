@@ -68,9 +68,10 @@ func TestARehearsalStopsNothing(t *testing.T) {
 	t.Parallel()
 	w, archive := lostWithGates(t)
 	w.Expect("restore port --without bank", 1, "as in a rehearsal")
-	w.Expect("restore port --without bank --rehearsal", 0, "may not be stopped")
-	w.Expect("vouch port", 1, "as in a rehearsal")
-	w.Expect("vouch port --rehearsal", 0, "may not be stopped")
+	w.Expect("vouch port --accept-loss", 1, "as in a rehearsal")
+	w.Expect("restore port --without bank --rehearsal", 0, "This is a rehearsal")
+	w.Expect("vouch port", 1, "taken part in a rehearsal")
+	w.Expect("vouch port --rehearsal", 0, "This is a rehearsal")
 	w.wantStops(archive, 0)
 }
 

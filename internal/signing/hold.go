@@ -34,7 +34,8 @@ func (s *server) hold(key identity.PublicKey, take bool) error {
 	}
 	if err == nil && label != own && (take || strings.HasPrefix(label, heldBy)) {
 		return fmt.Errorf("%w: its label is %.80q, and this signer is %s; if that one has stopped for good, run "+
-			"`ferry-signer adopt %s` here", signer.ErrHeld, label, s.marks.ID, key)
+			"`ferry-signer adopt %s` here; a rehearsal needs only `ferry restore --rehearsal` on this machine",
+			signer.ErrHeld, label, s.marks.ID, key)
 	}
 	return err
 }

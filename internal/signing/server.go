@@ -131,16 +131,21 @@ func (s *server) generate(request signer.Message) (answer signer.Message, err er
 }
 
 func (s *server) sign(request signer.Message) (answer signer.Message, err error) {
-	if err := s.hold(request.Key, request.Validator || request.Place != nil); err != nil {
-		return answer, err
-	}
-	if request.Place != nil {
-		if err := s.marks.Note(request.Key, *request.Place, request.Bytes); err != nil {
+	if !request.Borrowed {
+		if err := s.guard(request); err != nil {
 			return answer, err
 		}
 	}
 	answer.Bytes, err = s.token.Sign(request.Key, request.Bytes)
 	return answer, err
+}
+
+// guard keeps a validator's key to one signer, and to one message in each place.
+func (s *server) guard(request signer.Message) error {
+	if err := s.hold(request.Key, request.Validator || request.Place != nil); err != nil || request.Place == nil {
+		return err
+	}
+	return s.marks.Note(request.Key, *request.Place, request.Bytes)
 }
 
 func (s *server) destroy(request signer.Message) (answer signer.Message, err error) {

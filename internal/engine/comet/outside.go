@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/network/signer"
@@ -32,6 +33,8 @@ type outsideKeys struct {
 	ctx    context.Context
 	holder identity.PublicKey
 	log    *slog.Logger
+	// rehearses says that the real validators have the same keys.
+	rehearses bool
 	// changed is called when one of them begins or ceases to fail.
 	changed func()
 	byKey   sync.Map
@@ -55,6 +58,9 @@ var errUnproved = errors.New("its signer has yet to answer")
 // proved returns the key of a file once it has signed, unless it is destroyed.
 // It waits for the first attempt until ctx ends.
 func (o *outsideKeys) proved(ctx context.Context, path string, key *signer.Key) (*outsideKey, error) {
+	if o.rehearses {
+		key = key.Borrowed()
+	}
 	found, known := o.byKey.LoadOrStore(identity.Public(key),
 		&outsideKey{Key: key, all: o, tried: make(chan struct{}), failed: wake.NewSignal()})
 	k := found.(*outsideKey)
@@ -133,9 +139,13 @@ func (k *outsideKey) note(err error) {
 // blocks that the node has left unattested. It passes over a key that the token lacks, which may be a retired one,
 // unless the node has no other.
 func (n *node) openKeys() error {
+	// The start refuses a generation that it cannot read.
+	ofState, _ := generation.Read(n.cfg.Disk, n.cfg.stateDir())
+	ofData, _ := generation.Read(n.cfg.Disk, n.cfg.DataDir)
 	n.keys.outside = &outsideKeys{
 		ctx: n.ctx, holder: identity.Public(n.cfg.Key), log: n.cfg.Logger,
-		changed: func() { wake.Raise(n.signerChanged) },
+		rehearses: ofState.Rehearsal || ofData.Rehearsal,
+		changed:   func() { wake.Raise(n.signerChanged) },
 	}
 	for {
 		var waiting, wrong, unknown error

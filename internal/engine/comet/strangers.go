@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
@@ -24,7 +25,8 @@ type introduction struct {
 // greetings is what the other nodes said when each last greeted this one.
 type greetings struct {
 	// alike says, by a node's key, whether it had this node's settings.
-	alike sync.Map
+	alike           sync.Map
+	hasMetRehearsal atomic.Bool
 	// The rest belongs to the driver. A stranger stays listed while it is away.
 	strangers []generation.Stranger
 	// successor is the later generation that they show, or zero.
@@ -62,10 +64,16 @@ func (n *node) introduce() []byte {
 // greeted runs on a link's goroutine. A node with other founding settings is of another ledger, and no stranger.
 func (n *node) greeted(peer int, settings hash, untrusted []byte) {
 	other, alike := n.peerAt(peer), settings == n.cfg.settings()
-	n.greetings.alike.Store(other.key, alike)
 	var said introduction
 	isStranger := !alike && json.Unmarshal(untrusted, &said) == nil &&
 		settings == said.Generation.Settings(n.cfg.foundingSettings())
+	if isStranger && !n.heeds(said) {
+		if said.Generation.Rehearsal && !n.greetings.hasMetRehearsal.Swap(true) {
+			n.cfg.Logger.Warn("a rehearsal's node has greeted this one, and is ignored", "as", other.name)
+		}
+		return
+	}
+	n.greetings.alike.Store(other.key, alike)
 	s := generation.Stranger{
 		Node: light.Node{Name: other.name, Key: other.key}, Generation: said.Generation, Reach: said.Reach,
 		Proofs: said.Proofs, Order: said.Order,
@@ -77,6 +85,14 @@ func (n *node) greeted(peer int, settings hash, untrusted []byte) {
 		}
 		return nil
 	})
+}
+
+// heeds keeps a rehearsal and the real ledger apart, whose nodes have the same keys. Only a node that has nothing, and
+// has never signed, may belong to either.
+func (n *node) heeds(said introduction) bool {
+	own := n.cfg.generation
+	isBlank := own.IsZero() && n.disk.store.Signed() == 0 && n.disk.found.Marked == 0 && n.disk.found.Traced == 0
+	return own.Rehearsal == said.Generation.Rehearsal || isBlank
 }
 
 func (n *node) noteStranger(s generation.Stranger, isStranger bool) {

@@ -246,6 +246,9 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // Decided takes each block that the node has run, and the one before it, which must be attested and the store's last.
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
+	if k.generation.Rehearsal {
+		return // Its nodes write to no common place, so no checkpoint would get its signatures.
+	}
 	k.running.Store(&seat)
 	readers := k.Readers()
 	if !k.schedule.begin(seat.Root, readers, stored, next) {

@@ -65,7 +65,7 @@ func Read(ctx context.Context, site Site, verifiers *route.Verifiers, roots []ro
 	named := map[generation.Generation][]archive.Object{}
 	for _, o := range listed {
 		name := strings.TrimPrefix(strings.TrimPrefix(o.Name, site.fencesPrefix()), "g")
-		if g, err := generation.Parse(name); err == nil {
+		if g, err := generation.Parse(name); err == nil && !g.Rehearsal {
 			named[g] = append(named[g], o)
 		}
 	}

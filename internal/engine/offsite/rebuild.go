@@ -83,6 +83,8 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 		for _, height := range slices.Backward(slices.Sorted(maps.Keys(manifests))) {
 			if f != r.lineage[0] && height > r.lineage[0].generation.Height {
 				continue // A later generation has left that history.
+			} else if r.joined.Rehearsal && height > r.joinedAt {
+				continue
 			}
 			c, root, err := r.provedCheckpoint(f, height, manifests[height], &untraced)
 			if err == nil {

@@ -57,9 +57,10 @@ func (r *Reader) isWhole(g generation.Generation) bool {
 	})
 }
 
-// Join has Rebuild go no further than a block in the generations before a whole one, whose restore ended there.
+// Join has Rebuild go no further than a block in the generations before a whole one, whose restore ended there. So it
+// does before a rehearsal's, beside which the ledger goes on.
 func (r *Reader) Join(g generation.Generation, height uint64) {
-	if r.isWhole(g) {
+	if g.Rehearsal || r.isWhole(g) {
 		r.joined, r.joinedAt = g, height
 	}
 }

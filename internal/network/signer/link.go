@@ -33,6 +33,8 @@ type Message struct {
 	// Validator says that the key is a validator's, which one signer alone may use.
 	Validator bool             `json:"validator,omitempty"`
 	Place     *signature.Place `json:"place,omitempty"`
+	// Borrowed says that a rehearsal asks. The signer then neither takes the key nor notes what it signs.
+	Borrowed bool `json:"borrowed,omitempty"`
 	// Bytes are what is to be signed, or the signature.
 	Bytes []byte `json:"bytes,omitempty"`
 	Error string `json:"error,omitempty"`

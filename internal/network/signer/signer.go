@@ -124,7 +124,7 @@ func Load(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &Key{l, identity.PublicKey(block.Bytes)}, nil
+	return &Key{link: l, public: identity.PublicKey(block.Bytes)}, nil
 }
 
 // Destroy has the signer destroy the key of a file, if that is an outside key. One that another signer holds is left to
@@ -147,9 +147,13 @@ func Destroy(path string) error {
 
 // Key is an outside key. It is safe for concurrent use.
 type Key struct {
-	link   *link
-	public identity.PublicKey
+	link     *link
+	public   identity.PublicKey
+	borrowed bool
 }
+
+// Borrowed returns the key as a rehearsal uses it, which leaves it with the signer that holds it.
+func (k *Key) Borrowed() *Key { return &Key{k.link, k.public, true} }
 
 // Public implements crypto.Signer.
 func (k *Key) Public() crypto.PublicKey { return ed25519.PublicKey(k.public[:]) }
@@ -160,8 +164,9 @@ func (k *Key) Sign(_ io.Reader, message []byte, options crypto.SignerOpts) ([]by
 	if !given {
 		request.Context = context.Background()
 	}
-	answer, err := k.link.ask(request.Context, SignPath,
-		Message{Key: k.public, Validator: k.link.kind == Validator, Bytes: message, Place: request.Place})
+	answer, err := k.link.ask(request.Context, SignPath, Message{
+		Key: k.public, Validator: k.link.kind == Validator, Borrowed: k.borrowed, Bytes: message, Place: request.Place,
+	})
 	if err != nil {
 		return nil, err
 	} else if !ed25519.Verify(k.public[:], message, answer.Bytes) {

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -74,6 +78,13 @@ func (a *Admin) DeleteRetired(
 	latest, err := a.Current(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// A rehearsal's keys may be in the real HSM. Only a node's machine has any to delete.
+	if slices.ContainsFunc(a.Ledger.Nodes, func(node netfile.Node) bool {
+		in, _ := generation.Read(vfs.Default, a.layout.NodeState(node.Name)) // Its node refuses one that is damaged.
+		return in.Rehearsal
+	}) {
+		return nil, nil
 	}
 	for _, key := range Without(slices.Concat(former, seated), append(ValidatorsOf(current), ValidatorsOf(latest)...)) {
 		held, err := a.layout.DeleteValidator(a.Ledger, key)

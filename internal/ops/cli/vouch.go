@@ -74,14 +74,17 @@ func generationFlag(cmd *cobra.Command, named *process.Generation) {
 func oldValidatorsFlags(cmd *cobra.Command, old *process.OldValidators) {
 	cmd.Flags().BoolVar(&old.Gone, "old-validators-gone", false,
 		"give your word that the validators which this replaces can never run again")
-	cmd.Flags().BoolVar(&old.Rehearsal, "rehearsal", false, "leave the ledger's real validators running")
+	cmd.Flags().BoolVar(&old.Rehearsal, "rehearsal", false,
+		"begin a generation that leaves the real ledger, its archive and its peers alone")
 	cmd.Flags().BoolVar(&old.DespiteSettlement, "despite-settlement", false,
 		"give your word that the settlement which this member has signed will never be applied")
 	cmd.MarkFlagsMutuallyExclusive("old-validators-gone", "rehearsal")
 }
 
 func printUnstopped(w io.Writer, done *process.Recovered) {
-	if done.Unstopped != "" {
+	if done.Generation.Rehearsal {
+		fmt.Fprintln(w, "This is a rehearsal. Its nodes write nothing to the archive, and deal with no other member.")
+	} else if done.Unstopped != "" {
 		fmt.Fprintf(w, "The old validators may not be stopped, since %s; %s.\n", done.Unstopped,
 			process.UnstoppedRisk)
 	}

@@ -32,11 +32,21 @@ type latest struct {
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.
 	noting sync.Mutex
+	// alone is nil unless the process is a rehearsal's, and then names its ledger.
+	alone atomic.Pointer[string]
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.
 func (l *latest) withHeard() *netfile.Network {
-	return l.heard.Over(l.after(context.Background(), nil))
+	return l.reachable(l.heard.Over(l.after(context.Background(), nil)))
+}
+
+// reachable leaves out what the process must not deal with.
+func (l *latest) reachable(network *netfile.Network) *netfile.Network {
+	if own := l.alone.Load(); own != nil {
+		return withOnly(network, *own)
+	}
+	return network
 }
 
 func (l *latest) set(network *netfile.Network) {

@@ -59,6 +59,7 @@ func runLedger(ctx context.Context, p *process) error {
 	if err := syncFiles(vfs.Default, p.Layout.NodeData(p.Name), p.Layout.NodeState(p.Name)); err != nil {
 		return afterLedger(err)
 	}
+	ctx = p.followRehearsal(ctx)
 	if err := keepName(p); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (w witnesses) list() (sources []hindsight.Source) {
 	if w.isAbsent(anyWitness) {
 		sources = append(sources, hindsight.Proceeding())
 	}
-	if w.past.Archive != nil {
+	if w.past.Archive != nil && !w.isRehearsal() {
 		sources = append(sources, hindsight.Source{
 			Name: "the archive", Of: w.unlessAbsent(hindsight.Archive, archiveName(w.Ledger), 1), Ask: w.askArchive,
 		})
@@ -65,7 +65,9 @@ func (w witnesses) list() (sources []hindsight.Source) {
 		sources = append(sources, hindsight.Source{Name: ownDisk, Ask: w.askOwnDisk})
 	}
 	for _, node := range w.siblings.Get() {
-		sources = append(sources, w.sibling(node))
+		if !w.isRehearsal() || !w.forCommand() { // No node of a rehearsal runs yet.
+			sources = append(sources, w.sibling(node))
+		}
 	}
 	network := w.Latest.withHeard()
 	held := sync.OnceValue(func() []uint64 { return directory.Held(network) })

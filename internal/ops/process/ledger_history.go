@@ -30,6 +30,7 @@ func historyOf(p *process) (history.Config, error) {
 		return config, nil
 	}
 	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
+	place.Rehearsal = p.archiveRehearsal()
 	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
 	if err := p.chooseStore(&place); err != nil {
 		return config, err

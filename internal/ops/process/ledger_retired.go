@@ -16,12 +16,12 @@ import (
 )
 
 // deleteRetired is a host.Retire. It acts once for each rotation, so a key that the operator puts back stays, as for a
-// recovery from before the rotation.
+// recovery from before the rotation. A rehearsal retires nothing, since its keys may be in the real HSM.
 func (p *process) deleteRetired(
 	rotated uint64, present route.TrustRoot, former func() ([]route.TrustRoot, error),
 ) error {
 	note, height := filepath.Join(p.Layout.NodeState(p.Name), "retired"), fmt.Sprint(rotated)
-	if noted, _ := os.ReadFile(note); string(noted) == height {
+	if noted, _ := os.ReadFile(note); string(noted) == height || p.isRehearsal() {
 		return nil
 	}
 	// A sibling on this machine may not have got so far.

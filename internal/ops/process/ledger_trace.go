@@ -22,7 +22,7 @@ func traceOf(p *process) string {
 	if dir == "" {
 		return ""
 	}
-	return traceIn(dir, p.Key.String(), p.Ledger.GenesisUnixMS)
+	return traceIn(dir, p.tracedAs(), p.Ledger.GenesisUnixMS)
 }
 
 // tracesOf is traceOf for an operator's command. Under sudo the node may run as the owner of its state.
@@ -33,10 +33,18 @@ func tracesOf(p *process) (traces []string) {
 	}
 	for _, user := range users {
 		if dir := memoryOf("", user); dir != "" {
-			traces = append(traces, filepath.Join(dir, traceName(p.Key.String(), p.Ledger.GenesisUnixMS)))
+			traces = append(traces, filepath.Join(dir, traceName(p.tracedAs(), p.Ledger.GenesisUnixMS)))
 		}
 	}
 	return traces
+}
+
+// tracedAs tells a rehearsal's node from the real one, which has its key.
+func (p *process) tracedAs() string {
+	if p.isRehearsal() {
+		return "rehearsal." + p.Key.String()
+	}
+	return p.Key.String()
 }
 
 // memoryOf returns a user's own directory in memory, or "". The root may be "" for this process's.

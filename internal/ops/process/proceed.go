@@ -28,6 +28,9 @@ func archiveName(l *netfile.Ledger) string { return l.Name + ".archive" }
 
 // proceed takes an operator's list of absent witnesses, whole or not at all.
 func (p *process) proceed(without []string) error {
+	if p.isRehearsal() {
+		without = slices.DeleteFunc(slices.Clone(without), func(name string) bool { return p.Ledger.Node(name) == nil })
+	}
 	known := map[string]bool{archiveName(p.Ledger): p.Ledger.Archive != ""}
 	for _, node := range p.place().Ledger.Nodes {
 		known[node.Name] = true

@@ -81,6 +81,9 @@ func Restore(
 		return nil, err
 	}
 	defer release()
+	if err := beginRecovery(local, source.OldValidators.Rehearsal, named); err != nil {
+		return nil, err
+	}
 	for _, p := range local {
 		defer func() {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))
@@ -151,6 +154,9 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		return nil, err
 	}
 	defer end.release()
+	if err := checkReal(reader, end.Generation); err != nil {
+		return nil, err
+	}
 	tip := end.Tip
 	done.Height = tip.Height
 	var remembered error
@@ -178,7 +184,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered); err != nil {
 		return nil, err
 	}
-	if !end.archived && !source.OldValidators.Rehearsal && !local[0].isAbsent(archiveName(local[0].Ledger)) {
+	if !end.archived && !reader.isRehearsal() && !reader.isAbsent(archiveName(reader.Ledger)) {
 		if err := checkNoRival(ctx, reader, copied, end.End); err != nil {
 			return nil, hint.Next(err, "restore from the archive by leaving out the directory; only if the archive's "+
 				"history is false, use `ferry vouch`")
@@ -202,6 +208,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
 	}
 	if data := question.data; named.IsZero() {
+		done.Generation.Rehearsal = reader.isRehearsal()
 		if done.Generation.Lossy = question.lossy; data.Generation.Lossy && data.Height > data.Generation.Height {
 			done.Generation.LostBeforeMs = data.TimeMs
 		}

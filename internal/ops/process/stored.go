@@ -93,12 +93,14 @@ func ReadStored(
 			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
 	}
 	s.Lineage.end, s.Lineage.known = s.question.data.Place, s.question.data.Generation
+	s.Lineage.isRehearsed = s.Lineage.known.Rehearsal
 	for _, node := range local {
 		own, err := generation.Read(vfs.Default, node.Layout.NodeState(node.Name))
 		if err != nil {
 			return err
 		}
 		s.Lineage.known = generation.Latest(s.Lineage.known, own)
+		s.Lineage.isRehearsed = s.Lineage.isRehearsed || own.Rehearsal
 	}
 	if s.blocks, err = openBlocks(from); err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 type OldValidators struct {
 	// Gone says that they are lost, and will never run again. They are still stopped if that can be done.
 	Gone bool
-	// Rehearsal says that they are to run on. No stop is written.
+	// Rehearsal says that they are to run on, beside a generation that keeps away from them.
 	Rehearsal bool
 	// DespiteSettlement says that a settlement which has stopped them will never be applied.
 	DespiteSettlement bool
@@ -65,7 +65,6 @@ func (s *Stopper) takeOver(
 	ctx context.Context, local []*process, t takeover, done *Recovered, joins bool,
 ) (again bool, err error) {
 	if t.word.Rehearsal {
-		done.Unstopped = "this is a rehearsal"
 		return false, nil
 	}
 	if t.doubt, t.reseats = s.doubt, s.unseats; t.doubt != nil {

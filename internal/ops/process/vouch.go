@@ -43,6 +43,10 @@ func Vouch(
 	if !l.Traits().Consensus && !named.IsZero() {
 		return nil, hint.Next(fmt.Errorf("ledger %s has no generations", l.Name), "leave out --generation")
 	}
+	if !l.Traits().Consensus && old.Rehearsal {
+		return nil, hint.Next(fmt.Errorf("ledger %s has no generations, so nothing would keep a rehearsal from its peers",
+			l.Name), "leave out --rehearsal only if this data is to be the real ledger's")
+	}
 	done := new(Recovered)
 	local, err := localNodes(config, network, l, &done.Nodes)
 	if err != nil {
@@ -53,6 +57,9 @@ func Vouch(
 		return nil, err
 	}
 	defer release()
+	if err := beginRecovery(local, old.Rehearsal, named); err != nil {
+		return nil, err
+	}
 	nodes, traces := make([]comet.Stopped, len(local)), make([][]string, len(local))
 	for i, p := range local {
 		defer func() { err = errors.Join(err, handBack(p)) }()
@@ -73,7 +80,7 @@ func Vouch(
 			return nil, hint.Next(err, "move aside the data directory and the watermark of each node here whose "+
 				"history is false or damaged, and leave out --generation only where the latest true data is")
 		}
-		if named.IsZero() && done.Generation.Height == 0 && len(done.Elsewhere) > 0 {
+		if done.Generation.Rehearsal = old.Rehearsal; named.IsZero() && done.Generation.Height == 0 && len(done.Elsewhere) > 0 {
 			return nil, hint.Next(errors.New("no node on this machine has any block"),
 				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
 				l.Name, done.Generation)

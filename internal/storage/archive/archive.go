@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"tidewater.example/ferry/internal/network/identity"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	Nodes []identity.PublicKey
 	// Secret, if the node has it, is random text that all nodes shared under rules 2. It only opens old spans.
 	Secret string
+	// Rehearsal, if set, keeps every write away from all the ledger's stores, former ones included.
+	Rehearsal *Rehearsal
 }
 
 // Archive is safe for concurrent use.
@@ -43,6 +46,7 @@ type Archive struct {
 	former bool
 	// everywhere is nil unless this is the node's own of several stores.
 	everywhere *Archive
+	rehearsal  *Rehearsal
 	keys
 }
 
@@ -52,7 +56,7 @@ func Open(config Config) (*Archive, error) {
 	if config.Bucket != nil {
 		location = config.Bucket.String()
 	}
-	nowhere := &Archive{ledger: config.Ledger}
+	nowhere := &Archive{ledger: config.Ledger, rehearsal: config.Rehearsal}
 	errKeys := nowhere.derive(config)
 	a, err := nowhere.at(location, false)
 	return a, errors.Join(err, errKeys, a.spreadOver(config.Stores))
@@ -63,7 +67,12 @@ func (a *Archive) At(location string) (*Archive, error) { return a.at(location, 
 
 func (a *Archive) at(location string, former bool) (*Archive, error) {
 	opened, err := openBucket(location)
-	return &Archive{bucket: opened, ledger: a.ledger, Location: location, former: former, keys: a.keys}, err
+	if err == nil {
+		opened, err = a.rehearsal.over(opened)
+	}
+	return &Archive{
+		bucket: opened, ledger: a.ledger, Location: location, former: former, rehearsal: a.rehearsal, keys: a.keys,
+	}, err
 }
 
 // Gates returns a ledger's folder at a Location, with no key. It is only for Read and Swap.
@@ -74,8 +83,7 @@ func Gates(ledger, location string) (Recovery, error) {
 
 // IsBucket is false for a directory.
 func (a *Archive) IsBucket() bool {
-	_, is := a.Stores()[0].bucket.(*s3)
-	return is
+	return strings.Contains(a.Location, "://")
 }
 
 // place starts the names of the objects that begin with a block.

@@ -53,7 +53,7 @@ func (a *Archive) spreadOver(locations []string) error {
 
 func (a *Archive) over(stores []*Archive, spare int) *Archive {
 	all := &spread{stores, spare, make([]atomic.Int64, len(stores))}
-	return &Archive{bucket: all, ledger: a.ledger, Location: a.Location, keys: a.keys}
+	return &Archive{bucket: all, ledger: a.ledger, Location: a.Location, rehearsal: a.rehearsal, keys: a.keys}
 }
 
 // Everywhere reads all the ledger's stores as one, and does without any that are silent, if those are under a third.

@@ -112,7 +112,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	if err != nil {
 		return err
 	}
-	if config.Choose != nil {
+	if applyBar(ctx, tlsConfig); config.Choose != nil {
 		own := &tlsConfig.Certificates[0]
 		tlsConfig.Certificates = nil
 		tlsConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
