@@ -244,5 +244,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
+- [store-of-documents](store-of-documents.md): whose a store is, how parts are destroyed with no ledger and no clock, and why folders kept their names.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.
