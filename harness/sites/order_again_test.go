@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/catalog"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestAReseatBeginsAgainOnLongerDataOnlyWithAVouchAndANewOrder(t *testing.T) {
@@ -76,15 +75,7 @@ func TestAnOverruledOrderHoldsUpNoSettlement(t *testing.T) {
 	e.Succeeds("call bank/echo port/echo --detach --key open", "saved")
 	e.OK("admin", "peer", "suspend", "bank", "port")
 	e.OK("admin", "settlement", "draft", "bank", "port", file)
-	var wrong error
-	if _, said, code := e.Try("admin", "settlement", "sign", "port", file); code != 0 {
-		if !strings.Contains(said, "unless that order was given up") || strings.Contains(said, "lacks later blocks") {
-			t.Fatalf("the refusal must leave open whether the archive is whole: %s", said)
-		}
-		wrong = errors.New(said)
-		e.OK("admin", "settlement", "sign", "port", file, "--roll-back-rest")
-	}
-	openbug.Shows(t, "An order that was given up makes a later settlement doubt a whole archive", wrong)
+	e.OK("admin", "settlement", "sign", "port", file)
 }
 
 // The restore ends after it has given the nodes the order's block, and before they have entered the generation. The

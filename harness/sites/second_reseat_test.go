@@ -192,6 +192,6 @@ func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
 			})
 	})
 	e.until("the author has nobody left to tell", func() bool {
-		return len(objects(o.Layout.NodeState("port.node0"), "untold.json")) == 0
+		return len(objects(o.Layout.NodeData("port.node0"), "untold.json")) == 0
 	})
 }

@@ -26,6 +26,8 @@ type Copied struct {
 	Height     uint64    `json:"height"`
 	Time       time.Time `json:"time"`
 	StateBytes int       `json:"state_bytes"`
+	// Registry is that of its last block.
+	Registry *registry.Registry `json:"-"`
 }
 
 // Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
@@ -56,7 +58,9 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
-		return checkBase(&cfg, blocks)
+		return errors.Join(checkBase(&cfg, blocks), blocks.View(func(state kv.Reader) {
+			copied.Registry = newExecutor(&cfg).broker.View(state).Registry()
+		}))
 	})
 	if err == nil && !cfg.generation.IsZero() {
 		err = generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)

@@ -50,6 +50,21 @@ func (r *Reader) CheckUnclaimed(height uint64, in generation.Generation) error {
 	return err
 }
 
+// InOffice lists the generations in which some very validators have made a block.
+func (r *Reader) InOffice(root route.TrustRoot) (in []generation.Generation, _ error) {
+	for _, f := range r.folders {
+		w := r.ownBlocks(f)
+		w.sets = []route.TrustRoot{root}
+		s, _, err := w.lastOfSets(f.generation.Height)
+		if err != nil {
+			return nil, err
+		} else if s.knowsSeats {
+			in = append(in, f.generation)
+		}
+	}
+	return in, nil
+}
+
 // overlooked is Later for the generations from which one may have been restored. It leaves out those that a vouch has
 // disowned, and those whose last blocks an operator has given up.
 func (r *Reader) overlooked(by generation.Generation) (uint64, error) {

@@ -1,6 +1,7 @@
 package sighting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,19 @@ func newestOf(paths []string) (newest *sightingv1.KeepRequest) {
 	return newest
 }
 
+// errUnlisted is for a list whose author this node does not know as one of that ledger's.
+var errUnlisted = errors.New("its author is not listed")
+
+// Adopt takes the lists that a stopped node has kept, and passes over those of nodes that have left.
+func (b *Book) Adopt(from Config) error {
+	for list := range (&Book{config: from}).lendable() {
+		if err := b.keepLent(identity.Public(from.Key), list); err != nil && !errors.Is(err, errUnlisted) {
+			return err
+		}
+	}
+	return nil
+}
+
 // keepLent puts a list in a file of its own, where a lying lender spoils no other.
 func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse) error {
 	if isBundle(lent.GetNode()) {
@@ -86,7 +100,7 @@ func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse
 	// Only a listed node's ledger is a name that is safe in a path.
 	author, _ := identity.ParsePublicKey(lent.GetNode())
 	if !slices.Contains(b.config.LedgersOf(author), lent.GetLedger()) {
-		return nil
+		return errUnlisted
 	}
 	return b.keepAs(lent.GetLedger(), author.String()+"."+lender.String(), lent.GetList())
 }
@@ -94,9 +108,13 @@ func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse
 // copyLists takes those of a sibling, once, so that they outlast disks that are replaced one at a time.
 func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
 	retry := wake.Backoff{First: writeGap, Most: longestRetry}
-	for {
+	// A node from an old kit knows some authors only once it has its state. Others have left for good.
+	for triesLeft := 8; ; {
 		err := b.copyListsOnce(ctx, sibling)
-		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented || !retry.Wait(ctx) {
+		if errors.Is(err, errUnlisted) && (b.config.Serves == nil || b.config.Serves()) {
+			triesLeft--
+		}
+		if err == nil || triesLeft == 0 || connect.CodeOf(err) == connect.CodeUnimplemented || !retry.Wait(ctx) {
 			return
 		}
 	}
@@ -105,7 +123,7 @@ func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
 // CopyAll takes the lists of each sibling that answers, and counts those. It is for a backup.
 func (b *Book) CopyAll(ctx context.Context) (lenders int, failures error) {
 	for _, sibling := range b.config.Siblings.Get() {
-		if err := b.copyListsOnce(ctx, sibling); err != nil {
+		if err := b.copyListsOnce(ctx, sibling); err != nil && !errors.Is(err, errUnlisted) {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", sibling.Name, err))
 		} else {
 			lenders++
@@ -123,12 +141,15 @@ func (b *Book) copyListsOnce(ctx context.Context, sibling ledger.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
 	client := sightingv1connect.NewSightingServiceClient(link.Client)
+	var unlisted error
 	for last := new(sightingv1.LendResponse); err == nil; {
 		last, err = client.Lend(ctx, &sightingv1.LendRequest{AfterLedger: last.GetLedger(), AfterNode: last.GetNode()})
 		if last.GetList() == nil {
 			break
 		}
-		err = b.keepLent(sibling.Key, last)
+		if err = b.keepLent(sibling.Key, last); errors.Is(err, errUnlisted) {
+			unlisted, err = err, nil
+		}
 	}
-	return err
+	return cmp.Or(err, unlisted)
 }

@@ -5,8 +5,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"iter"
 	"maps"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -35,13 +38,48 @@ func (b *Book) shelve(ctx context.Context) {
 		case <-b.unshelved:
 		}
 		// The nodes report an archive that fails.
-		if s.write(ctx, b.lendable()) == nil {
+		if s.write(ctx, b.shelvable) == nil {
 			wait = tellGap
 		} else {
 			wait = min(2*wait, longestRetry)
 			wake.Raise(b.unshelved)
 		}
 	}
+}
+
+// notePrefix and its author's key name one of the ledger's own notes there. Release 0.7.0 passes over such a name.
+const notePrefix = "note-"
+
+// shelvable adds to what is lendable the notes of the ledger's own nodes, since only those show that an order was
+// overruled.
+func (b *Book) shelvable(yield func(*sightingv1.LendResponse) bool) {
+	for list := range b.lendable() {
+		if !yield(list) {
+			return
+		}
+	}
+	own := b.config.Ledger
+	for _, name := range b.listNames(own) {
+		if author := authorOf(name); name == author+dismissalSuffix {
+			list := ReadList(filepath.Join(b.listsOf(own), name))
+			if !yield(&sightingv1.LendResponse{Ledger: own, Node: notePrefix + author, List: list}) {
+				return
+			}
+		}
+	}
+}
+
+// keepShelved keeps such a note apart from those that its author has left itself, since any node may have shelved it.
+func (b *Book) keepShelved(lender identity.PublicKey, shelved *sightingv1.LendResponse) error {
+	name, isNote := strings.CutPrefix(shelved.GetNode(), notePrefix)
+	if !isNote {
+		return b.keepLent(lender, shelved)
+	}
+	author, _ := identity.ParsePublicKey(name)
+	if !slices.Contains(b.config.LedgersOf(author), b.config.Ledger) {
+		return errUnlisted
+	}
+	return b.keepAs(b.config.Ledger, author.String()+dismissalSuffix+".shelved", shelved.GetList())
 }
 
 // shelf is one node's objects.
@@ -134,7 +172,7 @@ func (b *Book) Unshelve(ctx context.Context, shelf archive.Recovery) error {
 		for lists, list := bufio.NewReader(bytes.NewReader(content)), new(sightingv1.LendResponse); ; {
 			if protodelim.UnmarshalFrom(lists, list) != nil {
 				break
-			} else if err := b.keepLent(lender, list); err != nil {
+			} else if err := b.keepShelved(lender, list); err != nil && !errors.Is(err, errUnlisted) {
 				return err
 			}
 		}

@@ -42,6 +42,7 @@ func Backup(
 	}
 	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) { fillFromArchive(ctx, p, blocks) })
 	if err == nil {
+		p.learnMembers(copied.Registry)
 		err = backUpSightings(ctx, p, dir)
 	}
 	return copied, hint.Next(err, "the backup is not complete; see that `ferry doctor` finds the ledger sound, and "+

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,6 +60,9 @@ func (f finding) hasMember() bool {
 	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.Of.Role == hindsight.Member && a.err == nil })
 }
 
+// newcomersWithin is the time of a member that only the others' answers have named.
+const newcomersWithin = 3 * time.Second
+
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
 func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	p := q.asker
@@ -83,10 +88,13 @@ func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	// A new machine has no record of a vouch, but the data does.
 	tip := q.data.Tip
 	tip.GenesisMs = max(tip.GenesisMs, known.VouchedMs)
+	firstFound := sync.OnceValue(time.Now)
 	err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
 		last.Finding = found
+		isEarly := time.Since(firstFound()) < newcomersWithin
 		return slices.ContainsFunc(found.Unheard, func(u hindsight.Unheard) bool {
-			return found.Proof == nil && u.Role == hindsight.Archive && errors.Is(u.Why, hindsight.ErrNotYet)
+			isAwaited := u.Role == hindsight.Archive || u.Role == hindsight.Member && u.ID != "" && isEarly
+			return found.Proof == nil && isAwaited && errors.Is(u.Why, hindsight.ErrNotYet)
 		})
 	})
 	// Otherwise each gateway shows its blocks to validators that can take them up.

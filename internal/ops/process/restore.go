@@ -89,7 +89,7 @@ func Restore(
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))
 		}()
 	}
-	if err := cmp.Or(prepareReseating(local[0], source), local[0].proceed(source.Without)); err != nil {
+	if err := prepareReseating(local[0], source); err != nil {
 		return nil, err
 	}
 	source.joined = named
@@ -127,7 +127,7 @@ func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, do
 	if done.Generation, err = r.stopper.toEnter(ctx, done.Generation, r.named); err != nil {
 		return err
 	}
-	if err := q.checkUnusedOrder(found, done.Generation); err != nil {
+	if err := q.checkUnusedOrder(ctx, found, done.Generation); err != nil {
 		return err
 	}
 	known := takeover{word: r.source.OldValidators, heard: found.hasMember()}
@@ -157,6 +157,14 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := checkReal(reader, end.Generation); err != nil {
 		return nil, err
 	}
+	reader.learnMembers(end.Registry)
+	if err := reader.proceed(source.Without); err != nil {
+		return nil, err
+	}
+	copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
+	// Why the archive cannot be read is better told by the question below.
+	hasArchive := end.archived || !reader.isAbsent(archiveName(reader.Ledger))
+	unshelved := restoreSightings(ctx, reader, takers, copied, hasArchive)
 	tip := end.Tip
 	done.Height = tip.Height
 	var remembered error
@@ -175,16 +183,15 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
 	question.order, question.notes = source.Order, notesAt(reader, copied)
 	accepted := named.Lossy || end.archived && source.AcceptLoss
 	question.lossy, question.inherited = accepted || end.Generation.Lossy && end.IsBaseOf(end.Generation), !accepted
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	found, err := question.ask(ctx)
-	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered); err != nil {
+	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered, unshelved); err != nil {
 		return nil, err
 	}
-	if !end.archived && !reader.isRehearsal() && !reader.isAbsent(archiveName(reader.Ledger)) {
+	if !end.archived && hasArchive && !reader.isRehearsal() {
 		if err := checkNoRival(ctx, reader, copied, end.End); err != nil {
 			return nil, hint.Next(err, "restore from the archive by leaving out the directory; only if the archive's "+
 				"history is false, use `ferry vouch`")

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/route"
@@ -81,6 +82,9 @@ func rebuild(
 		return rebuilt, err
 	}
 	refuse := func(err error, next string) (reading, error) {
+		if errors.Is(err, archive.ErrUnanswered) {
+			next = "nothing shows that the archive lacks anything: mend the way to it, and run this again"
+		}
 		return rebuilt, hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)
 	}
 	reader, err := offsite.Read(ctx, cfg.Site(), p.Verifiers, roots)
@@ -108,9 +112,6 @@ func rebuild(
 		if rebuilt.Rebuilt, next, err = readWhole(ctx, p, reader, dir, signed, options); err != nil {
 			return refuse(err, next)
 		}
-	}
-	if err := restoreSightings(ctx, p, cfg.History.Archive, dir); err != nil {
-		return refuse(err, mendArchive)
 	}
 	if !rebuilt.Generation.IsZero() {
 		err = generation.Write(vfs.Default, dir, rebuilt.Generation)

@@ -1,11 +1,13 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -31,20 +33,35 @@ func prepareReseating(p *process, source Source) error {
 
 // checkUnusedOrder refuses an order whose validators have held office in another generation. A peer that trusts them
 // could not tell the two histories apart, and a relay may still hold calls of the one that was given up.
-func (q inquiry) checkUnusedOrder(found finding, entering Generation) error {
+func (q inquiry) checkUnusedOrder(ctx context.Context, found finding, entering Generation) error {
 	if q.order == nil {
 		return nil
+	}
+	refuse := func(source string, in Generation) error {
+		return hint.Next(fmt.Errorf("%s shows that this order was carried out in generation %s: %w", source, in,
+			ErrFormerSet), "to join that generation, name it with --generation; to begin another, make a key with "+
+			"`ferry member key`, and a new order with `ferry admin reseat`")
 	}
 	for _, a := range found.answers {
 		for _, u := range unseatingsIn(a.untrusted) {
 			if u.Generation != entering && len(q.asker.signersOf(seatedBy(q.asker, q.order), []unseating{u})) > 0 {
-				return hint.Next(fmt.Errorf("%s shows that this order was carried out in generation %s: %w", a.Name,
-					u.Generation, ErrFormerSet), "to join that generation, name it with --generation; to begin "+
-					"another, make a key with `ferry member key`, and a new order with `ferry admin reseat`")
+				return refuse(a.Name, u.Generation)
 			}
 		}
 	}
-	return nil
+	if q.asker.isRehearsal() || q.asker.isAbsent(archiveName(q.asker.Ledger)) {
+		return nil
+	}
+	// The members that were told may all be absent.
+	return readArchive(ctx, q.asker, func(reader *offsite.Reader) error {
+		used, err := reader.InOffice(seatedBy(q.asker, q.order))
+		for _, in := range used {
+			if in != entering {
+				return refuse("the archive", in)
+			}
+		}
+		return err
+	})
 }
 
 // reseat carries out an order on a data directory, and returns where that then ends.

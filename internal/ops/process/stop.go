@@ -170,11 +170,17 @@ func (s *Stopper) StopAll(ctx context.Context) (again bool, _ error) {
 	return s.stop(ctx, func(Generation) bool { return false })
 }
 
-// toEnter returns the generation that the operator has named, or else the first from next on that is not stopped.
+// toEnter returns the generation that the operator has named, or else the first from next on that is neither stopped
+// nor begun by another recovery, whose name follows from the same data. Data that is in a generation passes that on.
 func (s *Stopper) toEnter(ctx context.Context, next, named Generation) (Generation, error) {
 	for ; s.site != nil; next.Number++ {
 		if stop, err := s.site.StopOf(ctx, next); stop == nil {
-			return next, err
+			if err != nil || !named.IsZero() || next == s.left {
+				return next, err
+			}
+			if gates, err := s.site.Gates(ctx, next); err != nil || gates.Seats == 0 {
+				return next, err
+			}
 		} else if !named.IsZero() {
 			return next, hint.Next(fmt.Errorf("generation %s is over: %w", named, stop),
 				"give the generation that the latest recovery printed, or leave out --generation to begin another")

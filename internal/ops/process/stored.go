@@ -102,6 +102,14 @@ func ReadStored(
 		s.Lineage.known = generation.Latest(s.Lineage.known, own)
 		s.Lineage.isRehearsed = s.Lineage.isRehearsed || own.Rehearsal
 	}
+	if noKey == nil {
+		p.learnMembers(s.question.data.Registry)
+	}
+	if archived {
+		if err := restoreSightings(ctx, p, nil, from, true); err != nil {
+			return err
+		}
+	}
 	if s.blocks, err = openBlocks(from); err != nil {
 		return err
 	}

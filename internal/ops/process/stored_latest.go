@@ -31,7 +31,7 @@ func (s *Stored) CheckLatest(ctx context.Context, peer string, heard route.Hash)
 		return fmt.Errorf("%w: %s", ErrStale, found.Proof.Explain(s.Height))
 	case len(objecting) > 0:
 		return fmt.Errorf("%w, according to %s", ErrStale, hindsight.Describe(objecting))
-	case len(found.reseated) > 0: // The notes that overrule an order are gone with the nodes.
+	case len(found.reseated) > 0:
 		return fmt.Errorf("the copy is from before a reseat, unless that order was given up, according to %s",
 			hindsight.Describe(found.reseated))
 	case err != nil:

@@ -11,15 +11,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // A member's node cannot check an order, so one that it has only from a sibling may be crowded out by a liar's. Each
 // must therefore get it from its author. A restore leaves those that it has missed to its node. A member that the
-// operator has named is never told, since that is how a rehearsal keeps away from the real ledger.
+// operator has named is not told.
 
-// untoldFile is among a node's state, for as long as it has an order to deliver.
+// untoldFile is in a node's data, for as long as it has an order to deliver. So each machine that is restored from that
+// data delivers it too. Release 0.7.0 kept it among the node's state.
 const untoldFile = "untold.json"
 
 type untoldOrder struct {
@@ -27,7 +29,12 @@ type untoldOrder struct {
 	Nodes []string  `json:"nodes"`
 }
 
-func (p *process) untoldPath() string { return filepath.Join(p.Layout.NodeState(p.Name), untoldFile) }
+func (p *process) untoldPath() string {
+	if former := filepath.Join(p.Layout.NodeState(p.Name), untoldFile); netfile.Has(former) {
+		return former
+	}
+	return filepath.Join(p.Layout.NodeData(p.Name), untoldFile)
+}
 
 // keepUntold returns once the disk has the nodes that still lack the order, if the word has one.
 func (d *dismisser) keepUntold() error {

@@ -16,7 +16,15 @@ const listedBytes = 64
 var errCrowded = errors.New("too many objects have such a name to list them all")
 
 // list returns every object of one folder that has a prefix, or fails. It may take as long as names keep coming.
-func (a *Archive) list(ctx context.Context, prefix string, versions bool) (found []object, _ error) {
+func (a *Archive) list(ctx context.Context, prefix string, versions bool) ([]object, error) {
+	found, err := a.listOnce(ctx, prefix, versions)
+	for cuts := 0; isCut(err) && cuts < mostCuts; cuts++ {
+		found, err = a.listOnce(ctx, prefix, versions)
+	}
+	return found, err
+}
+
+func (a *Archive) listOnce(ctx context.Context, prefix string, versions bool) (found []object, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })

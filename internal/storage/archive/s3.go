@@ -92,12 +92,26 @@ func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
 }
 
 func (b *s3) fetch(ctx context.Context, o object) (io.ReadCloser, minio.ObjectInfo, error) {
+	content, info, err := b.fetchOnce(ctx, o)
+	if err != nil {
+		return nil, info, err
+	}
+	return &download{ReadCloser: content, again: func() (io.ReadCloser, error) {
+		content, present, err := b.fetchOnce(ctx, o)
+		if err == nil && present.ETag != info.ETag {
+			return nil, errors.Join(ErrChanged, content.Close())
+		}
+		return content, err
+	}}, info, nil
+}
+
+func (b *s3) fetchOnce(ctx context.Context, o object) (io.ReadCloser, minio.ObjectInfo, error) {
 	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, o.name),
 		minio.GetObjectOptions{VersionID: o.version})
 	if isAbsence(err) {
 		return nil, info, ErrMissing
 	}
-	return content, info, err
+	return content, info, unanswered(err)
 }
 
 func isAbsence(err error) bool {
@@ -108,7 +122,7 @@ func isAbsence(err error) bool {
 func (b *s3) list(ctx context.Context, prefix string, versions bool, each func(object) error) error {
 	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, prefix), WithVersions: versions}
 	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		err := info.Err
+		err := unanswered(info.Err)
 		if err == nil && !info.IsDeleteMarker {
 			err = each(object{name: prefix + strings.TrimPrefix(info.Key, options.Prefix), version: info.VersionID})
 		}

@@ -159,6 +159,29 @@ func TestATransferThatStopsHalfWayFails(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsCutIsAskedForAgain(t *testing.T) {
+	const content = "<ListBucketResult><Contents><Key>object</Key></Contents></ListBucketResult>"
+	for _, cuts := range []int32{2, 100} {
+		var asked atomic.Int32
+		a := behind(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", fmt.Sprint(len(content)))
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			if turn := asked.Add(1); turn <= cuts {
+				_, _ = io.WriteString(w, content[:40-turn])
+			} else {
+				_, _ = io.WriteString(w, content)
+			}
+		})
+		got, errGet := get(t.Context(), a.bucket, object{name: "object"}, mostObjectBytes)
+		asked.Store(0)
+		listed, errList := a.list(t.Context(), "object", false)
+		if cuts > mostCuts && (!errors.Is(errGet, ErrUnanswered) || !errors.Is(errList, ErrUnanswered)) ||
+			cuts <= mostCuts && (string(got) != content || len(listed) != 1) {
+			t.Errorf("after %d cuts it has %q (%v), and lists %v (%v)", cuts, got, errGet, listed, errList)
+		}
+	}
+}
+
 func TestTemporaryCredentialsAreReadAgain(t *testing.T) {
 	// It trades a token for a key of the same name, which has expired already.
 	tokenService := serve(t, func(w http.ResponseWriter, r *http.Request) {

@@ -1,0 +1,87 @@
+package sites_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// Promise 1: port may be the only witness of the newcomer's last blocks.
+func TestAKitFromBeforeAMemberJoinedStillRestoresItsWitnessAndHearsIt(t *testing.T) {
+	e := newEstate(t)
+	m, ins := e.machines[0], testnet.New(t)
+	t.Cleanup(ins.LogOnFailure)
+	records, kept := filepath.Join(m.Layout.Dir, "network.records"), filepath.Join(t.TempDir(), "records")
+	m.Stop(m.node)
+	e.Must(os.CopyFS(kept, os.DirFS(records)))
+	m.Start()
+
+	var port, joined struct{ Address, Fingerprint string }
+	e.Decode(e.OK("member", "list", "port", "--json"), &port)
+	ins.Decode(ins.OK(append([]string{"member", "join", "ins", port.Address, port.Fingerprint, "--relays", "1", "--json"},
+		testnet.Quick...)...), &joined)
+	ins.Start()
+	e.OK("member", "approve", joined.Address, joined.Fingerprint)
+	lists := func(m *machine) []string { return objects(m.Layout.NodeData(m.node), "handovers/ins/*") }
+	e.until("port keeps the newcomer's blocks", func() bool {
+		e.Try("call", "port/echo", "ins/echo", "--wait", "2s")
+		return !slices.ContainsFunc(e.machines, func(m *machine) bool { return len(lists(m)) == 0 })
+	})
+	since := time.Now().Add(time.Second) // A write may have begun before.
+	e.until("the archive has them", func() bool {
+		e.Try("call", "port/echo", "ins/echo", "--wait", "2s")
+		return slices.ContainsFunc(objects(e.archive, "port.recovery/w*"), func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && filepath.Ext(path) == "" && info.ModTime().After(since)
+		})
+	})
+	e.loseSite()
+	e.Must(errors.Join(os.RemoveAll(records), os.CopyFS(records, os.DirFS(kept))))
+	m.OK("restore", "port")
+	if len(lists(m)) == 0 {
+		t.Error("the restored node has nothing of ins")
+	}
+}
+
+// The first site's nodes have started, and have made no block.
+func TestASecondRestoreOfTheSameDataStopsTheFirst(t *testing.T) {
+	t.Parallel()
+	w, archive := lostWithGates(t)
+	var first, second process.Restored
+	w.Decode(w.OK("restore", "port", "--json"), &first)
+	w.Start("port.node0")
+	w.Until("its gate is open", func() bool {
+		return len(objects(archive, "port.recovery/f*."+first.Generation.String()+"/v????????????????")) > 0
+	})
+	w.destroy(false)
+	if w.Decode(w.OK("restore", "port", "--json"), &second); second.Generation == first.Generation {
+		t.Error("both restores have begun one generation")
+	}
+	w.wantStops(archive, 2)
+}
+
+func TestTheArchiveShowsThatAnOrderWasUsedThoughNoMemberDoes(t *testing.T) {
+	e := newEstate(t)
+	m, before := e.machines[0], filepath.Join(t.TempDir(), "before")
+	e.killPortToRestore(m)
+	e.Must(os.CopyFS(before, os.DirFS(m.Layout.NodeData(m.node))))
+	e.machines = e.machines[:1]
+	order := e.order()
+	m.OK("restore", "port", "--order", order, "--without", "bank", "--old-validators-gone")
+	e.startAll()
+	e.Eventually("call port/echo bank/echo --detach --key given-up", "index 2")
+	e.Stop("bank.node0")
+	e.loseSite()
+
+	data := m.Layout.NodeData(m.node)
+	e.Must(os.CopyFS(data, os.DirFS(before)))
+	m.OK("vouch", "port", "--old-validators-gone", "--accept-loss")
+	m.Expect("restore port "+data+" --order "+order+" --without bank --old-validators-gone", 1,
+		"the archive shows that this order was carried out")
+}
