@@ -184,6 +184,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
 - [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
+- [early-streams-cut-a-gateway-off](early-streams-cut-a-gateway-off.md): Idle streams of early offers cut their gateway off.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
 - [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
@@ -293,6 +294,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
 - [invented-services-blind-doctor](invented-services-blind-doctor.md): A peer's made-up services hid other peers' rollbacks.
+- [invented-services-fill-the-catalog](invented-services-fill-the-catalog.md): Calls to invented services exhausted their destination's memory.
 - [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
 - [invocations-overfill-a-block](invocations-overfill-a-block.md): Small invocations, or the end of an outage, made a block of any size.
 - [json-offers-outgrow-grpc-limit](json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
@@ -549,6 +551,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
 - [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
 - [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.
 - [relay-reads-exhaust-source-memory](relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
@@ -640,6 +643,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
 - [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
+- [retired-key-stays-in-the-hsm](retired-key-stays-in-the-hsm.md): A retired key stayed in the HSM, and was reported as deleted.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
 - [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
 - [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
@@ -766,6 +770,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stopped-validators-last-copy-spoils-the-bucket](stopped-validators-last-copy-spoils-the-bucket.md): The last copies of stopped validators passed for a second history.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
+- [stray-vote-spoils-a-batch](stray-vote-spoils-a-batch.md): One worker's stray vote failed other tokens' calls.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/signer"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -87,8 +89,10 @@ func (a *Admin) DeleteRetired(
 		return nil, nil
 	}
 	for _, key := range Without(slices.Concat(former, seated), append(ValidatorsOf(current), ValidatorsOf(latest)...)) {
-		held, err := a.layout.DeleteValidator(a.Ledger, key)
-		if err != nil {
+		held, err := a.layout.DeleteValidator(a.Ledger, key, false)
+		if errors.Is(err, signer.ErrHeld) || errors.Is(err, signer.ErrUnknown) {
+			continue // It is left to its node.
+		} else if err != nil {
 			return deleted, err
 		} else if held {
 			deleted = append(deleted, key)
