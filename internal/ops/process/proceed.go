@@ -31,7 +31,11 @@ func (p *process) proceed(without []string) error {
 	if p.isRehearsal() {
 		without = slices.DeleteFunc(slices.Clone(without), func(name string) bool { return p.Ledger.Node(name) == nil })
 	}
-	known := map[string]bool{archiveName(p.Ledger): p.Ledger.Archive != ""}
+	placed, err := p.withArchive()
+	if err != nil {
+		return err
+	}
+	known := map[string]bool{archiveName(p.Ledger): placed.Ledger.Archive != ""}
 	for _, node := range p.place().Ledger.Nodes {
 		known[node.Name] = true
 	}
