@@ -136,6 +136,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
+- [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
 - [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.

@@ -13,21 +13,15 @@ import (
 )
 
 // Promise 1: port may be the only witness of the newcomer's last blocks.
-func TestAKitFromBeforeAMemberJoinedStillRestoresItsWitnessAndHearsIt(t *testing.T) {
+func TestAKitFromBeforeAMemberJoinedStillRestoresItsWitness(t *testing.T) {
 	e := newEstate(t)
-	m, ins := e.machines[0], testnet.New(t)
-	t.Cleanup(ins.LogOnFailure)
+	m := e.machines[0]
 	records, kept := filepath.Join(m.Layout.Dir, "network.records"), filepath.Join(t.TempDir(), "records")
 	m.Stop(m.node)
 	e.Must(os.CopyFS(kept, os.DirFS(records)))
 	m.Start()
 
-	var port, joined struct{ Address, Fingerprint string }
-	e.Decode(e.OK("member", "list", "port", "--json"), &port)
-	ins.Decode(ins.OK(append([]string{"member", "join", "ins", port.Address, port.Fingerprint, "--relays", "1", "--json"},
-		testnet.Quick...)...), &joined)
-	ins.Start()
-	e.OK("member", "approve", joined.Address, joined.Fingerprint)
+	e.admit("bank,port")
 	lists := func(m *machine) []string { return objects(m.Layout.NodeData(m.node), "handovers/ins/*") }
 	e.until("port keeps the newcomer's blocks", func() bool {
 		e.Try("call", "port/echo", "ins/echo", "--wait", "2s")
@@ -47,6 +41,25 @@ func TestAKitFromBeforeAMemberJoinedStillRestoresItsWitnessAndHearsIt(t *testing
 	if len(lists(m)) == 0 {
 		t.Error("the restored node has nothing of ins")
 	}
+}
+
+// admit starts the member ins, and has some ledgers approve it.
+func (e *estate) admit(by string) {
+	ins := testnet.New(e.TB)
+	e.Cleanup(ins.LogOnFailure)
+	var bank, joined struct{ Address, Fingerprint string }
+	e.Decode(e.OK("member", "list", "bank", "--json"), &bank)
+	join := []string{"member", "join", "ins", bank.Address, bank.Fingerprint, "--relays", "1", "--json"}
+	ins.Decode(ins.OK(append(join, testnet.Quick...)...), &joined)
+	ins.Start()
+	e.OK("member", "approve", joined.Address, joined.Fingerprint, "--ledger", by)
+}
+
+func TestARestoreHearsAMemberThatOnlyItsPeerKnows(t *testing.T) {
+	e := newEstate(t)
+	e.admit("bank")
+	e.loseSite()
+	e.machines[0].OK("restore", "port")
 }
 
 // The first site's nodes have started, and have made no block.

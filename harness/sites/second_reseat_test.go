@@ -166,6 +166,7 @@ func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
 	m.Expect("restore port --old-validators-gone "+kept+" --without port.archive", 0, "Restored port")
 }
 
+// Only the data is left of what the restore has noted, as on a machine that is restored from a copy of it.
 func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
 	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port,bank")
 	t.Cleanup(o.LogOnFailure)
@@ -182,6 +183,7 @@ func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
 	o.Expect("restore port --old-validators-gone "+copied+" --order "+order, 0,
 		"Could not leave the order with bank.node3")
 
+	o.Must(os.RemoveAll(filepath.Join(o.Layout.NodeState("port.node0"), "untold.json")))
 	o.Start("port.node0", "bank.node3")
 	e := estate{Operator: o}
 	e.until("that node has the order itself", func() bool {

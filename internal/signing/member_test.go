@@ -290,6 +290,31 @@ func TestARestoredLedgerSignsAgainInItsNextGeneration(t *testing.T) {
 	m.Succeeds("admin token create port kept --services echo")
 }
 
+func TestARehearsalTakesNoKeyFromTheRealSigner(t *testing.T) {
+	m := found(t, 1)
+	m.goBack()
+	real, copies, dirs := m.signers[0], m.TempDir(), []string{m.Layout.NodeData(lone), m.Layout.ProcessKeys(lone)}
+	for i, dir := range dirs {
+		m.Must(exec.Command("cp", "-a", dir, fmt.Sprint(copies, "/", i)).Run())
+	}
+	m.maker.Kill()
+	m.maker = m.hsm.Signer("rehearsal", "validators").Start()
+	m.signers[0] = m.maker
+	m.OK("vouch", "port", "--rehearsal")
+	m.Start(lone)
+	m.Succeeds("admin token create port drill --services echo")
+	m.Stop(lone)
+
+	for i, dir := range dirs {
+		m.Must(os.RemoveAll(dir))
+		m.Must(os.Rename(fmt.Sprint(copies, "/", i), dir))
+	}
+	m.signers[0], m.maker = real, real
+	m.OK("vouch", "port", "--old-validators-gone")
+	m.startAlone()
+	m.Succeeds("admin token create port kept --services echo")
+}
+
 func TestAWrongSettingIsNamedBeforeASignerServes(t *testing.T) {
 	t.Parallel()
 	hsm := hsmtest.New(t, "keys")

@@ -132,6 +132,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cosmos-module-drops-attachments](cosmos-module-drops-attachments.md): A Cosmos module's call was executed without its documents.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
+- [cut-download-ends-a-restore](cut-download-ends-a-restore.md): One connection that was cut ended a restore, which then advised `--accept-loss`.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
 - [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
@@ -470,6 +471,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
+- [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An order that was given up made a settlement doubt a whole archive.
 - [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An overruled order makes a settlement doubt a whole archive.
 - [overruled-order-hides-another](overruled-order-hides-another.md): An overruled order hid another from a node.
 - [overruled-settlement-voids-the-next](overruled-settlement-voids-the-next.md): Overruling one settlement voided the next.
@@ -554,6 +556,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
 - [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
 - [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.
@@ -620,6 +623,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-from-a-backup-passes-a-lone-copy](restore-from-a-backup-passes-a-lone-copy.md): A restore from a backup passed over a lone copy of the next block.
+- [restore-goes-by-the-kits-members](restore-goes-by-the-kits-members.md): A restore from an old kit dropped what it kept for newer members, and did not hear them.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-heeds-a-disowned-block](restore-heeds-a-disowned-block.md): `restore` heeded a block that a vouch had disowned.
 - [restore-ignores-the-trace](restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
@@ -660,7 +664,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [reused-order-revives-given-up-calls](reused-order-revives-given-up-calls.md): An order that is used again revives calls that a vouch gave up.
+- [reused-order-with-every-member-absent](reused-order-with-every-member-absent.md): With every member named as absent, an order could be used twice.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
+- [rival-block-lets-a-node-deny-a-call](rival-block-lets-a-node-deny-a-call.md): A node that had begun a rival block denied a saved call.
 - [rolled-back-call-hides-its-documents](rolled-back-call-hides-its-documents.md): A rolled-back call left documents that nobody was told of.
 - [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
 - [rotate-returns-while-retired-keys-count](rotate-returns-while-retired-keys-count.md): `rotate` returned while the retired keys still counted.
@@ -692,6 +698,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
 - [second-restore-empties-the-first](second-restore-empties-the-first.md): A second `restore` deleted the first one's copy, and the first reported success.
 - [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
+- [second-restore-spares-the-first](second-restore-spares-the-first.md): A second restore of the same data began the same generation, and so stopped nobody.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
 - [second-settlement-needs-a-guess](second-settlement-needs-a-guess.md): After one settlement, the others needed `--roll-back-rest`.
 - [sender-drops-a-calls-own-after](sender-drops-a-calls-own-after.md): A Sender dropped a call's own `After`.

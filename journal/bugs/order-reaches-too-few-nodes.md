@@ -13,6 +13,6 @@ A model found it by reading. A node vouches for an order that it got from its au
 | Rank rumours by how many lend them | Sound nodes pass the lies on too. |
 | Also tell the members named with `--without` | Built, and taken out. A rehearsal names them all, and would then dismiss the real validators. |
 
-**Limit.** If that machine's state is lost first, the nodes that it missed still have only a rumour.
+**Later.** The note was first among the node's state, so it was lost with one machine. It is now in the data, so every machine that is restored from that data delivers the order too. Only if all of those are lost first do the nodes that were missed keep a rumour, and that is over a third of the new validators.
 
 **Test.** `TestANodeThatMissedAnOrderGetsItFromItsAuthor`. The crowding itself was worked out, and not run.

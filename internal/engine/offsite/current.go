@@ -16,7 +16,7 @@ import (
 const (
 	// watchEvery is how soon an idle node learns that it has been stopped. No signature rests on it.
 	watchEvery = 3 * time.Second
-	// followWithin is how long a spare has to get a block that a validator has copied.
+	// followWithin is how long a node has to find that a block in the archive is its own.
 	followWithin, followPoll = time.Second, 10 * time.Millisecond
 )
 
@@ -65,11 +65,17 @@ func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 
 func (k *Keeper) nextHeight() uint64 { return max(k.fence.begun.Load(), k.config.Store.Height()) + 1 }
 
+// nextUnclaimed is the first block that the archive may have of another history. One that the node has merely decided
+// shows nothing, since old data can decide a block whose name is taken.
+func (k *Keeper) nextUnclaimed() uint64 {
+	return max(k.fence.claimed.Load(), k.config.Store.Attested()) + 1
+}
+
 // checkNoTwin comes before a look at the gate, whose floor stands in for a copy that has been deleted. A spare looks at
 // so many seats that one of them has copied any attested block.
 func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 	var tags []string
-	from, patience := k.folder, time.Duration(0)
+	from := k.folder
 	if seat.Key != nil {
 		tags = append(tags, tagOf(seat.Key))
 	} else {
@@ -77,9 +83,9 @@ func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 		for _, key := range validators[:quorum.Faulty(len(validators))+1] {
 			tags = append(tags, publicTag(key))
 		}
-		from, patience = k.everywhere(), followWithin
+		from = k.everywhere()
 	}
-	next := k.nextHeight()
+	next := k.nextUnclaimed()
 	for _, tag := range tags {
 		_, err := from.getBlock(ctx, archive.Object{Name: k.blockName(tag, next)}, next)
 		if isSilence(err) {
@@ -87,8 +93,8 @@ func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 		} else if err != nil {
 			continue
 		}
-		for began := time.Now(); next == k.nextHeight(); {
-			if time.Since(began) >= patience || !wake.Sleep(ctx, followPoll) {
+		for began := time.Now(); next == k.nextUnclaimed(); {
+			if time.Since(began) >= followWithin || !wake.Sleep(ctx, followPoll) {
 				return errOvertaken
 			}
 		}

@@ -41,7 +41,7 @@ func Depart(site Site, in generation.Generation, offSite bool, openings *Opening
 	_, err := openings.change(func(n *notes) {
 		n.Open = slices.DeleteFunc(n.Open, func(o opening) bool { return !strings.HasPrefix(o.Name, d.gatesPrefix()) })
 		for i := range n.Open {
-			if n.Open[i].Location != d.to {
+			if n.Open[i].Location != d.to && !in.Rehearsal { // Its gates are in no archive.
 				n.Open[i].Left, n.HasLeft, d.due = true, true, true
 			}
 		}

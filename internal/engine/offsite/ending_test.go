@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -169,4 +170,16 @@ func TestOneKeysNoteDoesNotShowThatBlocksWereCopiedFirst(t *testing.T) {
 	if done, err := h.rebuild(h.read(h.root)); err != nil || !errors.Is(done.Doubt, ErrNotOffSite) {
 		t.Errorf("rebuilt %+v: %v", done, err)
 	}
+}
+
+// Promise 1: the machine was put back, and has decided another block than the one that saved a call.
+func TestANodeThatHasBegunARivalBlockDeniesNoCall(t *testing.T) {
+	h := newHistory(t)
+	v := h.validator(0)
+	h.must(v.CheckCurrent(t.Context()))
+	putBack := v.twin()
+	h.must(v.sign(1, 0))
+	h.want("its block", putBack.sign(1, 1), archive.ErrTaken)
+	h.want("its denial", putBack.CheckCurrent(t.Context()), errOvertaken)
+	h.want("the real node's denial", v.CheckCurrent(t.Context()), nil)
 }

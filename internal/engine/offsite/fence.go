@@ -34,6 +34,8 @@ type fence struct {
 	changed wake.Signal
 	// begun is the last block that this process has begun to copy.
 	begun atomic.Uint64
+	// claimed is the last whose name it has found to be its own.
+	claimed atomic.Uint64
 	// stop is nil until the node has seen one, wherever that was.
 	stop atomic.Pointer[Stop]
 	// probed is nil until the store has answered a probe.
@@ -114,20 +116,26 @@ func (k *Keeper) probe(ctx context.Context) error {
 // that it lacks was written after that copy, and whoever wrote it will read the block.
 func (k *Keeper) putFenced(ctx context.Context, key crypto.Signer, b Block) error {
 	height := b.Record.GetHeight()
-	for last := k.fence.begun.Load(); last < height; last = k.fence.begun.Load() {
-		k.fence.begun.CompareAndSwap(last, height)
-	}
+	raise(&k.fence.begun, height)
 	if err := k.enter(ctx, key); err != nil {
 		return err
 	}
 	unwritten := k.createBlock(ctx, key, b)
-	if unwritten != nil && !errors.Is(unwritten, archive.ErrTaken) {
+	if unwritten == nil {
+		raise(&k.fence.claimed, height)
+	} else if !errors.Is(unwritten, archive.ErrTaken) {
 		return unwritten
 	}
 	if _, shut := k.checkGate(ctx, key, func() uint64 { return height }); unwritten != nil || shut != nil {
 		return errors.Join(unwritten, shut)
 	}
 	return k.depart(ctx)
+}
+
+func raise(mark *atomic.Uint64, height uint64) {
+	for last := mark.Load(); last < height; last = mark.Load() {
+		mark.CompareAndSwap(last, height)
+	}
 }
 
 // depart waits for the first signature. A rehearsal's nodes may have the real ones' notes, but they sign nothing in the

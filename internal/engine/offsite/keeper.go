@@ -267,8 +267,16 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 func (k *Keeper) Run(ctx context.Context) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
-	copying.Go(func() { k.keepMarks(ctx) })
-	copying.Go(func() { k.watchGate(ctx) })
+	copying.Go(func() {
+		// A node with no block may be a rehearsal's, which has yet to take its generation. So it writes only to sign.
+		for k.config.Store.Height() == 0 && wake.Sleep(ctx, retryAfter) {
+			continue
+		}
+		if ctx.Err() == nil {
+			copying.Go(func() { k.keepMarks(ctx) })
+			k.watchGate(ctx)
+		}
+	})
 	copying.Go(func() { k.finishDeparture(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {

@@ -55,23 +55,27 @@ type purpose struct {
 // newStopper writes nothing.
 func newStopper(ctx context.Context, p *process, why purpose, data comet.End) *Stopper {
 	s, cfg := &Stopper{node: p, purpose: why, left: data.Generation}, storedConfig(p)
-	if p.Ledger.Archive == "" {
-		s.doubt = errNoFence
-	} else if p.isAbsent(archiveName(p.Ledger)) {
+	if p.isAbsent(archiveName(p.Ledger)) {
 		s.doubt = errors.New("the archive was named as absent")
-	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
-		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite)
+	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil && cfg.History.Archive == nil {
+		s.doubt = errNoFence
+	} else if s.doubt == nil {
+		s.survey(ctx, &cfg, data)
 	}
 	return s
 }
 
 // survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
 // the same, since some of its validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isOffSite bool) {
+func (s *Stopper) survey(ctx context.Context, cfg *comet.Config, data comet.End) {
+	site, rules := cfg.Site(), uint32(0)
 	gated, errGated := site.Gated(ctx)
-	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
-	// An empty node knows no rules, but only those that have a fence make gates.
-	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
+	if data.Height > 0 {
+		rules = data.Registry.InForce().Rules
+	} else if len(gated) > 0 {
+		rules = offsite.FenceRules // An empty node knows no rules, but only those that have a fence make gates.
+	}
+	isFenced := cfg.Fence(rules).IsFenced()
 	gates, isCovered, err := s.findQuorum(ctx, site, data, gated)
 	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
