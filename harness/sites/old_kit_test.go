@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -97,4 +100,18 @@ func TestTheArchiveShowsThatAnOrderWasUsedThoughNoMemberDoes(t *testing.T) {
 	m.OK("vouch", "port", "--old-validators-gone", "--accept-loss")
 	m.Expect("restore port "+data+" --order "+order+" --without bank --old-validators-gone", 1,
 		"the archive shows that this order was carried out")
+}
+
+func TestABackupThatIsMadeWithAKitNamesItsGeneration(t *testing.T) {
+	t.Parallel()
+	w, _ := lostWithGates(t)
+	var done process.Restored
+	w.Decode(w.OK("restore", "port", "--json"), &done)
+	w.Start()
+	w.Eventually("call bank/echo port/echo --key second --wait 5s", "executed")
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.kitMachine(nil, "port.node0").OK("backup", "port", backup)
+	if got, err := generation.Read(vfs.Default, backup); got != done.Generation {
+		t.Errorf("the backup is of generation %s, and the ledger of %s: %v", got, done.Generation, err)
+	}
 }

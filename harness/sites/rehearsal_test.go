@@ -28,9 +28,9 @@ func (w *world) contents(dir string) map[string]string {
 	return all
 }
 
-// rehearsalMachine has the keys of some of the processes, and a network file in which only some of those have addresses
+// kitMachine has the keys of some of the processes, and a network file in which only some of those have addresses
 // of their own. It names the real archive and the real bank.
-func (w *world) rehearsalMachine(moved map[string]string, processes ...string) *testnet.Operator {
+func (w *world) kitMachine(moved map[string]string, processes ...string) *testnet.Operator {
 	o := testnet.New(w.TB)
 	o.OwnMemory = true
 	w.Cleanup(o.LogOnFailure)
@@ -68,8 +68,8 @@ func TestARehearsalLeavesTheArchiveAndThePeersAlone(t *testing.T) {
 	w.Stop("relay-1")
 	w.destroy(false)
 	before, moved := w.contents(archive), w.newAddresses(w.Network.Ledger("port").Nodes)
-	restored := w.rehearsalMachine(moved, "port.node0", "port.node1", "port.gateway0", "relay-1")
-	empty := w.rehearsalMachine(moved, "port.node2", "port.node3")
+	restored := w.kitMachine(moved, "port.node0", "port.node1", "port.gateway0", "relay-1")
+	empty := w.kitMachine(moved, "port.node2", "port.node3")
 
 	var done process.Restored
 	restored.Decode(restored.OK("restore", "port", "--rehearsal", "--json"), &done)
@@ -113,7 +113,7 @@ func TestNoRealNodeFollowsARehearsal(t *testing.T) {
 	w.Start("port.node3")
 	w.Stop("relay-0", "relay-1", "bank.node0")
 	w.kill(w.portProcesses())
-	o := w.rehearsalMachine(w.newAddresses(w.Network.Ledger("port").Nodes[:2]), "port.node0", "port.node1")
+	o := w.kitMachine(w.newAddresses(w.Network.Ledger("port").Nodes[:2]), "port.node0", "port.node1")
 	o.OK("restore", "port", "--rehearsal")
 	o.Start()
 	w.Start("port.node2", "port.node3")

@@ -59,6 +59,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backed-up-watermark-refused](backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [backup-forgets-the-generation](backup-forgets-the-generation.md): A backup that was made with a kit alone had no generation, and was refused when needed.
 - [backup-from-before-a-vouch-gets-through](backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
 - [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
@@ -741,6 +742,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
+- [since-cannot-skip-a-lost-block-in-a-copy](since-cannot-skip-a-lost-block-in-a-copy.md): `calls --since --from` failed on a lost block before that time.
 - [site-lost-during-a-move-of-the-archive](site-lost-during-a-move-of-the-archive.md): Neither place restored a ledger that was lost during a move of its archive.
 - [skip-hits-the-call-that-took-its-number](skip-hits-the-call-that-took-its-number.md): A skip hit the call that had taken its number.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.

@@ -28,6 +28,8 @@ type Copied struct {
 	StateBytes int       `json:"state_bytes"`
 	// Registry is that of its last block.
 	Registry *registry.Registry `json:"-"`
+	// stated is the last generation that its blocks state.
+	stated generation.Generation
 }
 
 // Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
@@ -58,6 +60,8 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
+		// A machine that has only a node's kit knows no generation.
+		cfg.generation = generation.Latest(cfg.generation, copied.stated)
 		return errors.Join(checkBase(&cfg, blocks), blocks.View(func(state kv.Reader) {
 			copied.Registry = newExecutor(&cfg).broker.View(state).Registry()
 		}))
@@ -107,6 +111,7 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 // checkCopy verifies each block's attestation and its link to the one before, and the checksums of the whole state.
 func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (*Copied, error) {
 	var last *ledgerv1.Block
+	var stated generation.Generation
 	for height := uint64(1); height <= blocks.Attested(); height++ {
 		block, err := blocks.Block(height)
 		if err == nil {
@@ -115,14 +120,14 @@ func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (
 		if err != nil {
 			return nil, err
 		}
-		last = block
+		last, stated = block, cmp.Or(generation.StatedIn(block), stated)
 	}
 	state, err := blocks.Export(blocks.Height())
 	if err != nil {
 		return nil, err
 	}
 	defer state.Release()
-	copied := &Copied{Height: last.GetHeight(), Time: time.UnixMilli(last.GetTimeUnixMs()).UTC()}
+	copied := &Copied{Height: last.GetHeight(), Time: time.UnixMilli(last.GetTimeUnixMs()).UTC(), stated: stated}
 	for from, more := []byte(nil), true; more; more = from != nil {
 		var chunk []byte
 		if chunk, from, err = state.Chunk(from, checkedChunkBytes); cmp.Or(err, ctx.Err()) != nil {

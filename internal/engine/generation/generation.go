@@ -133,6 +133,15 @@ func (g Generation) Statement(network, ledger string) []byte {
 	}.Statement()
 }
 
+// StatedIn returns the generation that a proved block begins, or zero.
+func StatedIn(block *ledgerv1.Block) (g Generation) {
+	if at := slices.IndexFunc(block.GetStatements(), Topic.Matches); at >= 0 {
+		claim, _ := route.DecodeClaim(Topic, block.GetStatements()[at]) // It then names none.
+		g, _ = Parse(string(claim.Value))
+	}
+	return g
+}
+
 // Check refuses a block in the place of the base, or of the first, that is not that block. So a chain in which every
 // block passes is the generation's own, once it has reached the base.
 func (g Generation) Check(network, ledger string, block *ledgerv1.Block) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -155,17 +154,42 @@ func (s *Stored) Block(ctx context.Context, height uint64) (*ledgerv1.Block, err
 	return s.past.Block(ctx, height)
 }
 
-// Since returns the first block from a time on, or else the one after Height.
-func (s *Stored) Since(ctx context.Context, timeMs int64) (height uint64, failure error) {
+// Since returns the first block that may be from a time on, or else the one after Height.
+func (s *Stored) Since(ctx context.Context, timeMs int64) (uint64, error) {
 	if timeMs == 0 {
 		return 1, nil
 	}
-	before := sort.Search(int(s.Height), func(i int) bool {
-		block, err := s.Block(ctx, uint64(i)+1)
-		failure = errors.Join(failure, err)
-		return err != nil || block.GetTimeUnixMs() >= timeMs
+	return firstSince(timeMs, s.Height, func(height uint64) (int64, error) {
+		block, err := s.Block(ctx, height)
+		return block.GetTimeUnixMs(), err
 	})
-	return uint64(before) + 1, failure
+}
+
+// firstSince takes a lost block to be as late as the next that is kept.
+func firstSince(timeMs int64, last uint64, timeOf func(height uint64) (int64, error)) (uint64, error) {
+	low, high := uint64(1), last+1
+	for low < high {
+		middle := low + (high-low)/2
+		kept := middle
+		ms, err := timeOf(kept)
+		for isLost(err) && kept+1 < high {
+			kept++
+			ms, err = timeOf(kept)
+		}
+		switch {
+		case err != nil && !isLost(err):
+			return 0, err
+		case err == nil && ms < timeMs:
+			low = kept + 1
+		default:
+			high = middle
+		}
+	}
+	return low, nil
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrDamaged)
 }
 
 // EndedIn lists those of a block's calls that a request asks for, which names its service alone.
