@@ -44,9 +44,9 @@ func (w *world) kitMachine(moved map[string]string, processes ...string) *testne
 	text, err := os.ReadFile(w.Layout.File)
 	w.Must(err)
 	file := string(text)
-	for real, own := range moved {
-		file = strings.ReplaceAll(file, real+`"`, own+`"`)
-		file = strings.ReplaceAll(file, real+`'`, own+`'`)
+	for kept, own := range moved {
+		file = strings.ReplaceAll(file, kept+`"`, own+`"`)
+		file = strings.ReplaceAll(file, kept+`'`, own+`'`)
 	}
 	w.Must(os.WriteFile(o.Layout.File, []byte(file), 0o600))
 	return o

@@ -293,7 +293,7 @@ func TestARestoredLedgerSignsAgainInItsNextGeneration(t *testing.T) {
 func TestARehearsalTakesNoKeyFromTheRealSigner(t *testing.T) {
 	m := found(t, 1)
 	m.goBack()
-	real, copies, dirs := m.signers[0], m.TempDir(), []string{m.Layout.NodeData(lone), m.Layout.ProcessKeys(lone)}
+	first, copies, dirs := m.signers[0], m.TempDir(), []string{m.Layout.NodeData(lone), m.Layout.ProcessKeys(lone)}
 	for i, dir := range dirs {
 		m.Must(exec.Command("cp", "-a", dir, fmt.Sprint(copies, "/", i)).Run())
 	}
@@ -309,7 +309,7 @@ func TestARehearsalTakesNoKeyFromTheRealSigner(t *testing.T) {
 		m.Must(os.RemoveAll(dir))
 		m.Must(os.Rename(fmt.Sprint(copies, "/", i), dir))
 	}
-	m.signers[0], m.maker = real, real
+	m.signers[0], m.maker = first, first
 	m.OK("vouch", "port", "--old-validators-gone")
 	m.startAlone()
 	m.Succeeds("admin token create port kept --services echo")

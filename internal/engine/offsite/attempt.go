@@ -162,7 +162,7 @@ func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool,
 	return lacking == nil, err
 }
 
-// findRival looks for a later generation, as a rehearsal by 0.7.0 on the real archive leaves. Every reader would then refuse.
+// findRival looks for a later generation, as a rehearsal by 0.7.0 may leave. Every reader would then refuse.
 func (k *Keeper) findRival(ctx context.Context, root route.TrustRoot) {
 	r, err := Read(ctx, *k.Site, k.config.Verifiers, []route.TrustRoot{root})
 	if err != nil {

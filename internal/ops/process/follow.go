@@ -28,12 +28,12 @@ type latest struct {
 	network *netfile.Network
 	changed chan struct{}
 	heard   directory.Heard
+	// alone is nil unless the process is a rehearsal's, and then names its ledger.
+	alone atomic.Pointer[string]
 	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.
 	noting sync.Mutex
-	// alone is nil unless the process is a rehearsal's, and then names its ledger.
-	alone atomic.Pointer[string]
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.

@@ -21,13 +21,14 @@ func (p *process) listenAt(ctx context.Context, place netfile.Process) (net.List
 	if err != nil {
 		return nil, err
 	}
+	if p.Role == netfile.RoleLedger && place.Inner.Front != "" && storedGeneration(p).Rehearsal {
+		return first, nil // The front would pass it the real node's callers.
+	}
 	if p.Listen == "" && listen.OnlyLocal(ctx, address) {
 		p.Logger.Warn("no other machine can connect, since this one has its name for a loopback address: "+
 			"mend /etc/hosts, or give --listen", "name", address, "listening", first.Addr().String())
 	}
-	if front := place.Inner.Front; front != "" && p.Role == netfile.RoleLedger && storedGeneration(p).Rehearsal {
-		return first, nil // The front would pass it the real node's callers.
-	} else if front != "" {
+	if front := place.Inner.Front; front != "" {
 		callers, err := fronting.Listen(front, p.PrivateKey, p.Logger)
 		if err != nil {
 			return nil, errors.Join(err, first.Close())

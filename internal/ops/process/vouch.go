@@ -44,8 +44,8 @@ func Vouch(
 		return nil, hint.Next(fmt.Errorf("ledger %s has no generations", l.Name), "leave out --generation")
 	}
 	if !l.Traits().Consensus && old.Rehearsal {
-		return nil, hint.Next(fmt.Errorf("ledger %s has no generations, so nothing would keep a rehearsal from its peers",
-			l.Name), "leave out --rehearsal only if this data is to be the real ledger's")
+		return nil, hint.Next(fmt.Errorf("ledger %s has no generations, so it cannot be rehearsed", l.Name),
+			"leave out --rehearsal only if this data is to be the real ledger's")
 	}
 	done := new(Recovered)
 	local, err := localNodes(config, network, l, &done.Nodes)
@@ -80,7 +80,8 @@ func Vouch(
 			return nil, hint.Next(err, "move aside the data directory and the watermark of each node here whose "+
 				"history is false or damaged, and leave out --generation only where the latest true data is")
 		}
-		if done.Generation.Rehearsal = old.Rehearsal; named.IsZero() && done.Generation.Height == 0 && len(done.Elsewhere) > 0 {
+		done.Generation.Rehearsal = old.Rehearsal
+		if named.IsZero() && done.Generation.Height == 0 && len(done.Elsewhere) > 0 {
 			return nil, hint.Next(errors.New("no node on this machine has any block"),
 				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
 				l.Name, done.Generation)
