@@ -21,6 +21,9 @@ func (p *process) listenAt(ctx context.Context, place netfile.Process) (net.List
 	if err != nil {
 		return nil, err
 	}
+	if p.Role == netfile.RoleLedger && place.Inner.Front != "" && storedGeneration(p).Rehearsal {
+		return first, nil // The front would pass it the real node's callers.
+	}
 	if p.Listen == "" && listen.OnlyLocal(ctx, address) {
 		p.Logger.Warn("no other machine can connect, since this one has its name for a loopback address: "+
 			"mend /etc/hosts, or give --listen", "name", address, "listening", first.Addr().String())
