@@ -26,7 +26,7 @@ Get the fingerprint from the member over a channel that proves who sent it: it i
 It is safe to run again, and it never changes the trust root of a ledger that you deal with already.`,
 		Args: Arguments(2, 2),
 	}
-	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key, or admins whom you cannot follow")
+	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key, or admins that you have missed")
 	return a.changeCommand(admitting(onLedgers(cmd)), func(ctx context.Context, s *session, args []string) error {
 		roll, err := readRoll(ctx, args[0])
 		if err != nil {
