@@ -237,6 +237,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [founders-kit-starts-the-ledger-afresh](founders-kit-starts-the-ledger-afresh.md): A sole founder's kit started its ledger afresh.
 - [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
@@ -572,6 +573,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-token-create-destroys-the-secret](repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` seated a retired key.
 - [replaced-admin-key-starts-the-ledger-afresh](replaced-admin-key-starts-the-ledger-afresh.md): A replaced admin key could start an emptied ledger afresh.
+- [replaced-node-is-a-false-witness](replaced-node-is-a-false-witness.md): A replaced node answered as a witness, and took the front from its successor.
 - [replaced-nodes-forget-a-rewritten-span](replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replaced-nodes-lose-what-the-archive-lost](replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
@@ -829,6 +831,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [upgrade-counts-spares-as-validators](upgrade-counts-spares-as-validators.md): `admin upgrade --without` counted spares as validators.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.

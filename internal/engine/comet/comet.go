@@ -129,6 +129,8 @@ type Config struct {
 	Listening func()
 	// Answering, if set, is told when the node starts or stops answering clients, never before Listening.
 	Answering func(bool)
+	// InOffice, if set, is given what reports whether the node has lately made sure that no recovery has replaced it.
+	InOffice func(is func() bool)
 	// Waiting, if set, is told why it does not answer, and "" when it does.
 	Waiting func(reason string)
 	// Stuck is as in host.Config.

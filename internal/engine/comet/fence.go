@@ -121,6 +121,17 @@ func (n *node) checkCurrent(ctx context.Context) error {
 	return n.offSite.keeper.CheckCurrent(ctx)
 }
 
+// isInOffice is false for a fenced node that has not lately found its gate open. Any goroutine may call it.
+func (n *node) isInOffice() bool { return !n.cfg.History.OffSite || n.offSite.keeper.IsInOffice() }
+
+// isWitness is a sighting.Config's.
+func (n *node) isWitness(ctx context.Context, lately bool) bool {
+	if lately || !n.cfg.History.OffSite {
+		return n.isInOffice()
+	}
+	return n.offSite.keeper.CheckWitness(ctx) == nil
+}
+
 // fenceObstacle is a host.Config's.
 func (n *node) fenceObstacle() string {
 	if !n.cfg.History.OffSite {

@@ -149,6 +149,9 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if err := n.start(); err != nil {
 		return err
 	}
+	if cfg.InOffice != nil {
+		cfg.InOffice(n.isInOffice)
+	}
 	if cfg.Listening != nil {
 		cfg.Listening()
 	}
@@ -188,7 +191,7 @@ func (n *node) openHost() (err error) {
 		reads = n.injector
 	}
 	sightings, past := cfg.Sightings, cfg.History
-	sightings.Weigh, sightings.StandsAlone = n.weigh, n.standsAlone
+	sightings.Weigh, sightings.StandsAlone, sightings.IsWitness = n.weigh, n.standsAlone, n.isWitness
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	past.Vouch = func(ctx context.Context, siblings []string) bool { return n.catchup.Vouch(ctx, siblings) }

@@ -158,9 +158,10 @@ func (t Tip) awaited(h hearing) string {
 		return ""
 	case cold && len(h.unheard) > 0:
 		return fmt.Sprintf("%s, and has no answer from %s; %s", waitsForAll, Describe(h.unheard), orName)
-	case cold && t.Height > 0 && h.denials[Member]+h.denials[Operator] == 0:
+	case cold && h.denials[Member]+h.denials[Operator] == 0 && (t.Height > 0 || h.denials[Archive] == 0):
+		// Empty data may come from a kit that is older than every other member.
 		return "its start is cold, and it knows of no member that could have seen a later block; if its data is the " +
-			"latest, say so with `ferry proceed LEDGER`"
+			"latest, or the ledger is new, say so with `ferry proceed LEDGER`"
 	case t.isRemembered() && slices.ContainsFunc(members, func(u Unheard) bool { return u.Needed }):
 		return fmt.Sprintf("it has not run here for some minutes, so it waits for every member to say that it has "+
 			"seen no later block, and has no such answer from %s; %s", Describe(members), orName)

@@ -99,6 +99,7 @@ func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 
 // checkSeat returns the node's gate, unless it is a spare.
 func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (own gate, err error) {
+	began := time.Now()
 	if seat.Key == nil {
 		err = k.checkUnstopped(ctx)
 	} else if err = k.enter(ctx, seat.Key); err == nil {
@@ -107,7 +108,9 @@ func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (own gate, err error)
 			err = k.markStarted(ctx, seat.Key)
 		}
 	}
-	k.heedStop(err)
+	if k.heedStop(err); err == nil {
+		k.office.open.Store(&began)
+	}
 	return own, err
 }
 

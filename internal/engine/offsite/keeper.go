@@ -99,6 +99,7 @@ type Keeper struct {
 	running atomic.Pointer[Seat]
 	mending mending
 	fence   fence
+	office  office
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
@@ -140,6 +141,7 @@ func NewKeeper(config Config) *Keeper {
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),
 		},
+		office: office{checking: semaphore.NewWeighted(1)},
 	}
 }
 

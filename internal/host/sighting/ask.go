@@ -68,7 +68,7 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 	case seen.GetSettled() && !q.Gone:
 		return untrusted, errors.New("it has settled with this ledger as gone for good, so this one must not run again")
 	case seen.GetUnsure() && !seen.GetSettled():
-		return untrusted, errors.New("it lacks blocks of its own ledger")
+		return untrusted, errors.New("it lacks blocks of its own ledger, or cannot read its gate")
 	case !stranger && (err != nil || q.Members == nil):
 		return untrusted, err
 	}

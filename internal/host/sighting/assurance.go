@@ -20,12 +20,12 @@ func assurance(source, peer string, timeMs int64) []byte {
 	return fmt.Appendf(nil, "ferry/assurance/v1 %q %q %d", source, peer, timeMs)
 }
 
-func (s service) Assure(_ context.Context, request *sightingv1.AssureRequest) (*sightingv1.AssureResponse, error) {
+func (s service) Assure(ctx context.Context, request *sightingv1.AssureRequest) (*sightingv1.AssureResponse, error) {
 	peer, nowMs := request.GetPeer(), time.Now().UnixMilli()
 	if !route.ValidName(peer) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "peer %.80q: a name is %s", peer, route.NameRule)
 	}
-	if s.routeFrom(peer).GetUnsure() {
+	if s.routeFrom(peer, s.isWitness(ctx, true)).GetUnsure() {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, ErrUnsure.Error())
 	}
 	signature := ed25519.Sign(s.config.Key, assurance(s.config.Ledger, peer, nowMs))

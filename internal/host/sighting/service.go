@@ -71,9 +71,10 @@ func (s service) Attestations(
 	response := new(sightingv1.AttestationsResponse)
 	// The cursor is read first, so that the book is no older than it.
 	if named != "" && named != s.config.Ledger {
-		response = s.routeFrom(named)
+		forDismissals := request.GetNext() == math.MaxUint64
+		response = s.routeFrom(named, s.isWitness(ctx, forDismissals))
 		// A node that is cut off from its quorum may have missed a settlement. A start needs its answer all the same.
-		if forDismissals := request.GetNext() == math.MaxUint64; forDismissals && s.config.Serves != nil {
+		if forDismissals && s.config.Serves != nil {
 			response.Unsure = response.GetUnsure() || !s.config.Serves()
 		}
 	}
@@ -92,7 +93,7 @@ func (s service) Attestations(
 }
 
 // routeFrom says what the ledger has taken from a peer, and whether it has settled with it.
-func (s service) routeFrom(peer string) *sightingv1.AttestationsResponse {
+func (s service) routeFrom(peer string, isWitness bool) *sightingv1.AttestationsResponse {
 	response := new(sightingv1.AttestationsResponse)
 	behind := s.behind.Load()
 	incoming, err := s.config.Incoming(peer)
@@ -104,8 +105,12 @@ func (s service) routeFrom(peer string) *sightingv1.AttestationsResponse {
 		response.Settled, response.Attestations = true, [][]byte{settlement}
 		response.Applied = SignApplied(s.config.Key, settlement)
 	}
-	response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
+	response.Unsure, response.Founding = behind || err != nil || response.Settled || !isWitness, !behind && err != nil
 	return response
+}
+
+func (s service) isWitness(ctx context.Context, lately bool) bool {
+	return s.config.IsWitness == nil || s.config.IsWitness(ctx, lately)
 }
 
 func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (_ *sightingv1.KeepResponse, err error) {

@@ -78,7 +78,10 @@ func (a *Admin) checkUpgrade(
 		}
 		return nil
 	}
-	reports, err := a.reportsWithout(current, a.Reports(ctx), without)
+	reports, err := a.reportsWithout(ctx, current, a.Reports(ctx), without)
+	if err == nil {
+		err = checkBucket(a.Ledger, plan.Rules, reports)
+	}
 	if err != nil {
 		return err
 	}

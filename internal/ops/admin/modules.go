@@ -129,7 +129,7 @@ func (a *Admin) awaitCompiled(
 	ctx context.Context, current *registry.Registry, m registry.Module, without []string,
 ) error {
 	for {
-		reports, err := a.reportsWithout(current, a.Reports(ctx), without)
+		reports, err := a.reportsWithout(ctx, current, a.Reports(ctx), without)
 		if err != nil {
 			return err
 		}

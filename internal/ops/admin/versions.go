@@ -89,7 +89,7 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		return registry.Upgrade{}, 0, err
 	}
 	all := a.Reports(ctx)
-	reports, err := a.reportsWithout(current, all, request.Without)
+	reports, err := a.reportsWithout(ctx, current, all, request.Without)
 	if err != nil {
 		return registry.Upgrade{}, 0, err
 	}
@@ -166,7 +166,9 @@ func (a *Admin) AddContract(ctx context.Context, name string) error {
 }
 
 // reportsWithout leaves out fewer nodes than it would take to halt the ledger.
-func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without []string) ([]Report, error) {
+func (a *Admin) reportsWithout(
+	ctx context.Context, current *registry.Registry, all []Report, without []string,
+) ([]Report, error) {
 	for _, name := range without {
 		if a.Ledger.Node(name) == nil {
 			return nil, fmt.Errorf("ledger %s has no node %.80q", a.Ledger.Name, name)
@@ -174,11 +176,20 @@ func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without
 	}
 	reports := slices.DeleteFunc(slices.Clone(all), func(r Report) bool { return slices.Contains(without, r.Node) })
 	left := len(a.config.Nodes) - len(reports)
-	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); left > quorum.Faulty(voters) {
+	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); left > quorum.Faulty(voters) &&
+		!a.hasQuorumWithout(ctx, current, without) {
 		return nil, fmt.Errorf("ledger %s would halt without %d of its %d validating nodes", a.Ledger.Name,
 			left, voters)
 	}
 	return reports, nil
+}
+
+// hasQuorumWithout reports whether the other nodes prove that they hold a quorum's keys, as they do without spares.
+func (a *Admin) hasQuorumWithout(ctx context.Context, current *registry.Registry, without []string) bool {
+	seats := a.seats(ctx, current, slices.DeleteFunc(slices.Clone(a.Ledger.Nodes), func(node netfile.Node) bool {
+		return slices.Contains(without, node.Name)
+	}))
+	return seats.signers(seats.Validators) >= quorum.Threshold(len(seats.Validators))
 }
 
 func newest(reports []Report) (all registry.Versions) {

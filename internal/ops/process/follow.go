@@ -32,6 +32,14 @@ type latest struct {
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.
 	noting sync.Mutex
+	// inOffice is what the node's engine has given, if any has.
+	inOffice atomic.Pointer[func() bool]
+}
+
+// isInOffice is false for a node that a recovery may have replaced.
+func (l *latest) isInOffice() bool {
+	is := l.inOffice.Load()
+	return is == nil || (*is)()
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.

@@ -26,7 +26,7 @@ func (p *process) listenAt(ctx context.Context, place netfile.Process) (net.List
 			"mend /etc/hosts, or give --listen", "name", address, "listening", first.Addr().String())
 	}
 	if front := place.Inner.Front; front != "" {
-		callers, err := fronting.Listen(front, p.PrivateKey, p.Logger)
+		callers, err := fronting.Listen(front, p.PrivateKey, p.Latest.isInOffice, p.Logger)
 		if err != nil {
 			return nil, errors.Join(err, first.Close())
 		}

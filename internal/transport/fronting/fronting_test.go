@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -81,7 +82,7 @@ func (b *bed) serve(listener net.Listener, handle func(net.Conn)) {
 func echo(conn net.Conn) { _, _ = io.Copy(conn, conn) }
 
 func (b *bed) attachNode(handle func(net.Conn)) {
-	listener, err := Listen(b.address, b.key, quiet)
+	listener, err := Listen(b.address, b.key, func() bool { return true }, quiet)
 	b.must(err)
 	b.serve(listener, handle)
 	b.until("the node is attached", func() bool { return b.Attached(0) })
@@ -170,6 +171,31 @@ func TestOnlyTheKeysHolderTakesThePlace(t *testing.T) {
 	b.until("the place has passed", func() bool { return b.node() != holder && b.node() != nil })
 	if b.checkEcho(10); !isClosed(first) {
 		t.Error("the former attachment is open")
+	}
+}
+
+func TestANodeThatIsOutOfOfficeLeavesItsPlaceAndItsCallersToItsSuccessor(t *testing.T) {
+	b := newBed(t)
+	var inOffice atomic.Bool
+	var refused atomic.Int32
+	old, err := Listen(b.address, b.key, func() bool { refused.Add(1); return inOffice.Load() }, quiet)
+	b.must(err)
+	b.serve(old, echo)
+	b.until("the old node is attached", func() bool { return b.Attached(0) })
+	caller, err := b.call()
+	b.must(err)
+	successor, _, err := b.attachAs(b.key, b.key)
+	b.must(err)
+	if !isClosed(caller) {
+		t.Error("the old node keeps its caller")
+	}
+	b.until("it has had two turns", func() bool { return refused.Load() >= 2 })
+	if holder := b.node(); holder == nil || holder.RemoteAddr().String() != successor.LocalAddr().String() {
+		t.Error("the old node has taken the place")
+	}
+	inOffice.Store(true)
+	if !isClosed(successor) {
+		t.Error("a node that is in office does not take its place again")
 	}
 }
 
@@ -282,7 +308,7 @@ func TestANodeLeavesAFrontThatHasFallenSilent(t *testing.T) {
 	config := b.places[0].tls
 	silent, err := tls.Listen("tcp", b.address, config)
 	b.must(err)
-	listener, err := Listen(b.address, b.key, quiet)
+	listener, err := Listen(b.address, b.key, func() bool { return true }, quiet)
 	b.must(err)
 	b.serve(listener, echo)
 	conn, err := silent.Accept()

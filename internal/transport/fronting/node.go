@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,10 +22,15 @@ import (
 // The pause between two tries to attach doubles from shortestPause up to a beat.
 const shortestPause = 100 * time.Millisecond
 
+var errOutOfOffice = errors.New("it cannot tell that no recovery has replaced it")
+
 var dialer = dial.Dialer{Timeout: socket.CutTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
 
 // Listen returns a listener for the callers at a front. It attaches in the background, and again after any failure.
-func Listen(front string, key ed25519.PrivateKey, log *slog.Logger) (net.Listener, error) {
+//
+// A node that a recovery has replaced has its successor's key. So once a node has lost its place, it takes that again
+// only while inOffice holds, and meanwhile hangs up on its callers.
+func Listen(front string, key ed25519.PrivateKey, inOffice func() bool, log *slog.Logger) (net.Listener, error) {
 	config, err := identity.ClientTLS(key, identity.PublicKey{})
 	if err != nil {
 		return nil, err
@@ -33,6 +39,7 @@ func Listen(front string, key ed25519.PrivateKey, log *slog.Logger) (net.Listene
 	config.VerifyConnection, config.NextProtos = nil, []string{protocol}
 	l := &listener{front: front, key: identity.Public(key), tls: config, log: log, callers: make(chan net.Conn)}
 	l.life, l.end = context.WithCancel(context.Background())
+	l.inOffice = inOffice
 	l.dialling.SetLimit(mostWaiting)
 	l.attaching.Go(l.stayAttached)
 	return l, nil
@@ -43,6 +50,9 @@ type listener struct {
 	key   identity.PublicKey
 	tls   *tls.Config
 	log   *slog.Logger
+	// inOffice is as in Listen, and served has the callers' connections as its keys.
+	inOffice func() bool
+	served   sync.Map
 
 	life      context.Context
 	end       context.CancelFunc
@@ -53,11 +63,20 @@ type listener struct {
 
 func (l *listener) stayAttached() {
 	var complained time.Time
+	var hasTried bool
 	for pause := shortestPause; ; pause = min(2*pause, wake.Beat) {
-		err := l.attach(func() {
-			pause, complained = shortestPause, time.Time{}
-			l.log.Info("attached to the front", "front", l.front)
-		})
+		err := errOutOfOffice
+		if !hasTried || l.inOffice() {
+			err = l.attach(func() {
+				pause, complained = shortestPause, time.Time{}
+				l.log.Info("attached to the front", "front", l.front)
+			})
+		} else {
+			for conn := range l.served.Range {
+				_ = conn.(net.Conn).Close()
+			}
+		}
+		hasTried = true
 		if l.life.Err() == nil && time.Since(complained) > time.Minute {
 			l.log.Warn("not attached to the front, so no other member can dial this node", "front", l.front,
 				"error", err)
@@ -116,8 +135,10 @@ func (l *listener) answer(call notice) {
 		return
 	}
 	if _, err := conn.Write(append([]byte{dialBack}, call.Ticket[:]...)); err == nil {
+		conn = &passed{conn.(*net.TCPConn), call.caller(), &l.served}
+		l.served.Store(conn, nil)
 		select {
-		case l.callers <- passed{conn.(*net.TCPConn), call.caller()}:
+		case l.callers <- conn:
 			return
 		case <-ctx.Done():
 		}
@@ -129,9 +150,15 @@ func (l *listener) answer(call notice) {
 type passed struct {
 	*net.TCPConn
 	caller net.Addr
+	among  *sync.Map
 }
 
-func (p passed) RemoteAddr() net.Addr { return p.caller }
+func (p *passed) RemoteAddr() net.Addr { return p.caller }
+
+func (p *passed) Close() error {
+	p.among.Delete(p)
+	return p.TCPConn.Close()
+}
 
 func (l *listener) Accept() (net.Conn, error) {
 	select {
