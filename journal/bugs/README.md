@@ -12,6 +12,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [accepted-loss-excuses-a-later-order](accepted-loss-excuses-a-later-order.md): A loss that was accepted once excused a later order.
 - [accepted-loss-is-undone-by-the-gateway](accepted-loss-is-undone-by-the-gateway.md): A gateway stopped a ledger whose loss had been accepted.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
+- [activation-that-crosses-a-drop-halts-the-ledger](activation-that-crosses-a-drop-halts-the-ledger.md): An activation that crossed a drop halted its ledger.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
 - [adapter-never-leaves-a-rewound-idle-chain](adapter-never-leaves-a-rewound-idle-chain.md): An adapter never left an idle chain that had gone back.
@@ -123,6 +124,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
+- [corrected-clock-leaves-timers-unfired](corrected-clock-leaves-timers-unfired.md): A quiet ledger's timers stood still once its clock was put right.
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
 - [corrected-reseat-order-is-refused](corrected-reseat-order-is-refused.md): An order that was never carried out spoilt the next one.
@@ -141,6 +143,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-block-waits-for-spares](damaged-block-waits-for-spares.md): A damaged block kept a new node waiting for spares that were off.
+- [damaged-compiled-code-changes-an-outcome](damaged-compiled-code-changes-an-outcome.md): A damaged file of compiled code changed an outcome.
 - [damaged-old-block-stops-ledger](damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
 - [damaged-rotation](damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
 - [damaged-runs-deletes-history](damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
@@ -264,6 +267,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
 - [held-call-passes-for-a-halt](held-call-passes-for-a-halt.md): A held call made its ledger look halted.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
+- [held-delivery-crowds-every-block](held-delivery-crowds-every-block.md): A dead peer's held call had other peers' calls refused.
 - [held-object-stops-later-erasures](held-object-stops-later-erasures.md): One held object stopped all later erasures.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
@@ -384,6 +388,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
 - [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
@@ -441,6 +446,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-gate-passes-for-a-quorum](one-gate-passes-for-a-quorum.md): One gate of a restored ledger passed for a quorum.
 - [one-gateways-clock-sweeps-fresh-uploads](one-gateways-clock-sweeps-fresh-uploads.md): One gateway's wrong clock swept fresh uploads.
+- [one-hung-node-delays-every-record](one-hung-node-delays-every-record.md): One hung node delayed every record.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
@@ -461,6 +467,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
+- [open-pairs-omit-a-waiting-outcome](open-pairs-omit-a-waiting-outcome.md): `ListOpenPairs` left out a deal whose callback waited.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
@@ -643,6 +650,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-ledger-ignores-its-archive](restored-ledger-ignores-its-archive.md): After a restore, a start no longer saw the archive's later blocks.
 - [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
+- [restored-webhook-service-oversells-by-a-held-vote](restored-webhook-service-oversells-by-a-held-vote.md): A restored webhook service sold its stock twice.
 - [results-documents-block-each-other](results-documents-block-each-other.md): Results' documents blocked each other, and swamped the gateway.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
@@ -658,6 +666,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retiring-member-takes-a-results-document](retiring-member-takes-a-results-document.md): A member retired while its result's document was on its way.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [return-to-the-old-server-pays-twice](return-to-the-old-server-pays-twice.md): A return to the old server paid twice.
+- [returning-node-opens-later-spans-to-a-removed-node](returning-node-opens-later-spans-to-a-removed-node.md): A node that was away gave a removed node the keys of later spans.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [reused-order-revives-given-up-calls](reused-order-revives-given-up-calls.md): An order that is used again revives calls that a vouch gave up.
@@ -875,6 +884,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.
 - [webhook-without-its-file-misses-a-rollback](webhook-without-its-file-misses-a-rollback.md): A webhook connector without its file missed a rollback.
 - [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
+- [withdraw-denies-an-invocation](withdraw-denies-an-invocation.md): `Withdraw` denied an invocation that had succeeded.
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
