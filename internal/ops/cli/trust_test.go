@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -49,7 +51,7 @@ func TestANewMachineOfAnOldLedgerNeedsAFingerprint(t *testing.T) {
 	o.OK("init", "--ledgers", "port", "--engine", "comet", "--validators", "1", "--block-ms", "100")
 	network := o.Network()
 	network.Ledger("port").GenesisUnixMS -= (light.TrustingPeriod + time.Hour).Milliseconds()
-	o.Must(network.Write(o.Layout.File))
+	o.Must(errors.Join(network.Write(o.Layout.File), process.Found(network, "")))
 	trust := "trust port --fingerprint " + light.Fingerprint(network.Ledger("port").GenesisRoot())
 	o.Expect(trust, 0)
 	o.Start()
