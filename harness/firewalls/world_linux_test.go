@@ -67,6 +67,7 @@ func newWorld(t *testing.T) *world {
 	url, s3 := miniotest.Start(t, t.TempDir(), "user", "password")
 	w.Must(s3.MakeBucket(t.Context(), "documents", minio.MakeBucketOptions{}))
 	w.store = "http://" + w.publish("tcp", strings.Split(url, "/")[2])
+	w.Env = func(string) []string { return []string{"AWS_ACCESS_KEY_ID=user", "AWS_SECRET_ACCESS_KEY=password"} }
 	w.startProxy()
 	return w
 }

@@ -67,8 +67,8 @@ type Config struct {
 	Rounds *Rounds
 	// StandsAlone, if set, reports whether the ledger is fenced, so that no work need wait for that question.
 	StandsAlone func() bool
-	// IsWitness, if set, is false unless the node can show that no recovery has replaced it. With lately, it goes by its
-	// last look, and does not wait.
+	// IsWitness, if set, is false unless the node can show that no recovery has replaced it. With lately, it goes by
+	// its last look, and does not wait.
 	IsWitness func(ctx context.Context, lately bool) bool
 	// AskSource is set with it. It puts that question to all of a peer's nodes, and also calls assured once a quorum of
 	// them have denied a settlement. NodesOf lists them, with that quorum. Both get the root of the peer's route.
