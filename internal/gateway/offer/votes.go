@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -25,6 +27,11 @@ const workerContract = "worker"
 
 // ballotBytes is where a Ballot takes no further vote, so that it does not hold up the operations of others.
 const ballotBytes = 64 << 10
+
+// longestVouch is how long a vote is kept while the store cannot tell whether it has the vote's documents. A refusal
+// ends the worker's stream, with the runs of every other pair. But only that takes the worker to another gateway, whose
+// store may be sound.
+const longestVouch = 10 * time.Second
 
 // Worker returns a service that a worker serves, and that the request's token covers.
 func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
@@ -282,14 +289,28 @@ func (srv *Server) castEach(
 	for i := range ops {
 		entries[i].Op, places[i] = ops[i], i
 	}
-	for {
+	admitted = sync.OnceFunc(admitted)
+	for began := time.Now(); ; {
 		var left []submit.Entry
+		var pause time.Duration
 		refused, replies := srv.gateway.Submit(ctx, entries)
+		patient := time.Since(began) < longestVouch && ctx.Err() == nil
+		kept := func(e *submit.Entry) bool {
+			return e.Failure != nil && e.Op.Attached() != nil && e.Op.Kind != txn.Complete && patient
+		}
+		for i := range entries {
+			if kept(&entries[i]) {
+				refused--
+			}
+		}
 		if refused == 0 {
 			admitted()
 		}
 		for i, r := range replies() {
 			switch {
+			case kept(&entries[i]):
+				pause = time.Duration(max(r.Failure.GetRetryAfterMs(), 100)) * time.Millisecond
+				places[len(left)], left = places[i], append(left, submit.Entry{Op: entries[i].Op})
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void += uint32(max(len(entries[i].Op.Votes), 1))
 			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
@@ -304,5 +325,6 @@ func (srv *Server) castEach(
 		if entries = left; len(entries) == 0 {
 			return res, nil
 		}
+		wake.Sleep(ctx, pause)
 	}
 }
