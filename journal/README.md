@@ -57,6 +57,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [sealing-ahead](sealing-ahead.md): why receipts waited behind a backlog, and how a source paces itself by its peer's acks.
 - [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
 - [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
+- [accounts-of-memory](accounts-of-memory.md): what bounds the blocks and answers that nodes and gateways hold for their clients.
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.
@@ -136,6 +137,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
+- [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
 - [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
@@ -232,6 +235,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
 - [renewals](renewals.md): a whole stall limit for each copy of a worker, and why kept lots were undone.
+- [holes-that-stay](holes-that-stay.md): why retired keys, a copy of a signer's state and a few other holes have no fix short of a new feature.
+- [record-approvers](record-approvers.md): how peers check that a member's admins have approved its record or its settlement.
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.

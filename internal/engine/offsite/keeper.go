@@ -99,6 +99,7 @@ type Keeper struct {
 	running atomic.Pointer[Seat]
 	mending mending
 	fence   fence
+	office  office
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
@@ -140,6 +141,7 @@ func NewKeeper(config Config) *Keeper {
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),
 		},
+		office: office{checking: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -246,6 +248,9 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // Decided takes each block that the node has run, and the one before it, which must be attested and the store's last.
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
+	if k.generation.Rehearsal {
+		return // Its nodes write to no common place, so no checkpoint would get its signatures.
+	}
 	k.running.Store(&seat)
 	readers := k.Readers()
 	if !k.schedule.begin(seat.Root, readers, stored, next) {
@@ -264,8 +269,16 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 func (k *Keeper) Run(ctx context.Context) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
-	copying.Go(func() { k.keepMarks(ctx) })
-	copying.Go(func() { k.watchGate(ctx) })
+	copying.Go(func() {
+		// A node with no block may be a rehearsal's, which has yet to take its generation. So it writes only to sign.
+		for k.config.Store.Height() == 0 && wake.Sleep(ctx, retryAfter) {
+			continue
+		}
+		if ctx.Err() == nil {
+			copying.Go(func() { k.keepMarks(ctx) })
+			k.watchGate(ctx)
+		}
+	})
 	copying.Go(func() { k.finishDeparture(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {
