@@ -205,3 +205,17 @@ func TestG1TheDraftOfARecordIsMadeOnlyWithItsApprovalsAndThenItsSignature(t *tes
 	f.logged(f.a, number, "made[admin second]")
 	f.equal(f.a.View().Registry().Member("a").Verify(), nil)
 }
+
+// Release 0.7.0 knows no such field, and answers any that it does not know in this way.
+func TestG1UnderRules7AConsentIsAnUnknownField(t *testing.T) {
+	f := newFixtureUnder(t, brokertest.Terms(), registry.GuardedRules-1)
+	change := setKey("second", "second", registry.RoleAdmin)
+	change.Consent = new(member.Consent)
+	var answers [2]event.Result
+	for i, field := range []string{`"consent"`, `"unknown"`} {
+		body := bytes.Replace(change.Encode(), []byte(`"consent"`), []byte(field), 1)
+		answers[i] = f.resultsOf(f.a.Sign("admin", txn.Op{Kind: txn.Admin, Body: body}))[0]
+	}
+	f.equal(answers[0], answers[1])
+	f.equal(answers[0].Detail, registry.ErrNotAChange.Error())
+}
