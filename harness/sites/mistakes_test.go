@@ -2,10 +2,12 @@ package sites_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,6 +56,48 @@ func TestAVouchGivesUpNothingThatTheArchiveHasUnlessItIsToldTo(t *testing.T) {
 		t.Fatalf("the refusal has left %q", stops)
 	}
 	behind.OK("vouch", "port", "--old-validators-gone", "--accept-loss")
+}
+
+// The nodes were put back with their archive, and went on. The true archive ends at the same height as they do.
+func TestNoRecoveryFromAnotherLastBlockPassesOverTheArchives(t *testing.T) {
+	t.Parallel()
+	w, dir := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop("bank.node0", "relay-0", "relay-1")
+	goOn := func(keys ...string) (last int) {
+		w.startPort()
+		w.Succeeds("proceed port --without bank")
+		for _, key := range keys {
+			w.Succeeds("call port/echo bank/echo --detach --key "+key, "saved")
+		}
+		w.Stop(append([]string{"port.gateway0"}, portNodes...)...)
+		for _, p := range w.portProcesses() {
+			w.forget(p)
+		}
+		w.Must(os.RemoveAll(w.Layout.SeenFile("port.gateway0")))
+		return lastBlock(w.Operator, "archive")
+	}
+	w.kill(w.portProcesses())
+	for _, p := range w.portProcesses() {
+		w.forget(p)
+	}
+	kept, dirs := t.TempDir(), []string{w.Layout.Data, w.Layout.Keys, dir}
+	for i, from := range dirs {
+		w.copy(from, fmt.Sprint(kept, "/", i))
+	}
+	goOn(strings.Split("a b c d e f g h i j k l", " ")...)
+	w.Must(os.Rename(dir, kept+"/true"))
+	for i, to := range dirs {
+		w.Must(errors.Join(os.RemoveAll(to), os.Rename(fmt.Sprint(kept, "/", i), to)))
+	}
+	last := goOn("rival")
+	w.Must(errors.Join(os.RemoveAll(dir), os.Rename(kept+"/true", dir), os.RemoveAll(filepath.Join(dir, "port"))))
+	for _, path := range slices.Concat(objects(dir, "port.recovery/g0/b*/h*"), objects(dir, "port.recovery/g0/c*")) {
+		if filepath.Base(path)[1:13] > fmt.Sprintf("%012d", last) {
+			w.Must(os.Remove(path))
+		}
+	}
+	w.Expect("vouch port --old-validators-gone", 1, "the archive has another block")
 }
 
 // The machines remember the height of the last block, whose one copy cannot be run again.

@@ -59,10 +59,22 @@ func (e *estate) admit(by string) {
 }
 
 func TestARestoreHearsAMemberThatOnlyItsPeerKnows(t *testing.T) {
-	e := newEstate(t)
+	t.Parallel()
+	e, m := &estate{Operator: testnet.New(t)}, testnet.New(t)
+	t.Cleanup(e.LogOnFailure)
+	e.OK("member", "init", "port", "--engine", "comet", "--validators", "1", "--archive", t.TempDir(),
+		"--block-ms", "50", "--relays", "1")
+	e.OK(append([]string{"member", "init", "bank", "--relays", "0"}, testnet.Quick...)...)
+	e.OK("member", "assemble", filepath.Join(e.Layout.Dir, "port.member.toml"),
+		filepath.Join(e.Layout.Dir, "bank.member.toml"))
+	e.Start()
+	e.call()
+	kit := filepath.Join(t.TempDir(), "kit.tar")
+	e.OK("kit", kit)
 	e.admit("bank")
-	e.loseSite()
-	e.machines[0].OK("restore", "port")
+	e.Stop("port.node0")
+	e.Must(errors.Join(os.MkdirAll(m.Layout.Dir, 0o700), untar(t.Context(), kit, m.Layout.Dir)))
+	m.OK("restore", "port")
 }
 
 // The first site's nodes have started, and have made no block.

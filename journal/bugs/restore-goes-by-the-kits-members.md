@@ -8,4 +8,4 @@ Testers, all models, showed three cases on running programs. A restore dropped t
 
 Two more places had the same mistake. A node from an old kit copied its siblings' lists once, before it knew their authors, and now tries again. A restore from a directory now adds the archive's lists, and those of the data that it replaces.
 
-**Tests.** `TestAKitFromBeforeAMemberJoinedStillRestoresItsWitness` and `TestARestoreHearsAMemberThatOnlyItsPeerKnows`.
+**Tests.** `TestAKitFromBeforeAMemberJoinedStillRestoresItsWitness`, `TestARestoreHearsAMemberThatOnlyItsPeerKnows` and `TestAListOutlastsAnOldKitAndARestore`.

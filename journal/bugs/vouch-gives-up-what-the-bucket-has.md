@@ -8,4 +8,4 @@ A tester, a model, vouched on a node that was two blocks behind. The command sto
 
 **Cost.** Forcing a history that the archive contradicts takes one more flag, and so does a vouch while the archive is out of reach.
 
-**Test.** `TestAVouchGivesUpNothingThatTheArchiveHasUnlessItIsToldTo`.
+**Tests.** `TestAVouchGivesUpNothingThatTheArchiveHasUnlessItIsToldTo` and `TestNoRecoveryFromAnotherLastBlockPassesOverTheArchives`.
