@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/semaphore"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
@@ -69,6 +70,7 @@ type shares struct {
 	// memory is its part of the gateway's, and roomLine has a value while one of its requests looks for room there.
 	memory   quota.Holdings
 	roomLine chan struct{}
+	decoding *semaphore.Weighted
 }
 
 func newShares() *shares {
@@ -76,7 +78,7 @@ func newShares() *shares {
 	return &shares{
 		historyReads: turns(maxHistoryReads), reads: turns(maxTokenReads), archiveReads: turns(maxTokenArchiveReads),
 		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2), roomLine: turns(1),
-		lookups: sharedLookups{slots: turns(lookupReads)},
+		lookups: sharedLookups{slots: turns(lookupReads)}, decoding: semaphore.NewWeighted(maxDecodingBytes),
 	}
 }
 

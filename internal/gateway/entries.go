@@ -82,6 +82,7 @@ func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused in
 func (g *gateway) add(
 	ctx context.Context, box *submit.Mailbox, entries []submit.Entry,
 ) (refused int, replies func() []submit.Reply) {
+	defer noteSubmitted(ctx)
 	stint := g.stint.Load()
 	return g.submitter.Add(box, 0, entries), func() []submit.Reply {
 		ctx, cancel := context.WithTimeout(ctx, answerWait+g.limits.Interval+g.limits.Finality)

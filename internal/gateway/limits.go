@@ -22,6 +22,8 @@ const (
 	maxAwaitedBytes = 256 << 20
 	// maxHeldBytes is the gateway's account of memory, for blocks that requests read and answers on their way out.
 	maxHeldBytes = 256 << 20
+	// maxDecodingBytes bounds what one token's messages take from their decoding until they are submitted.
+	maxDecodingBytes = 64 << 20
 	// replayBytes of old blocks are kept for streams that need the same ones.
 	replayBytes = 128 << 20
 	// maxHistoryReads bounds one token's requests that are reading old blocks, and maxFetches the reads of all that are

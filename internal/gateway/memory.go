@@ -27,30 +27,35 @@ const (
 	proofCopies = 4
 )
 
-var errNoRoom = errors.New("the token's other requests have its share of the gateway's memory, in blocks that they " +
-	"read and in answers that are not read yet")
+var (
+	errNoRoom = errors.New("the token's other requests have its share of the gateway's memory, in blocks that they " +
+		"read and in answers that are not read yet")
+	// errNoTurn is for a message of which nothing has been submitted.
+	errNoTurn = errors.New("the token's other requests have its share of the gateway's memory, so this one was not read")
+)
 
 type holderKey struct{}
 
 func holderOf(ctx context.Context) *quota.Holder { return ctx.Value(holderKey{}).(*quota.Holder) }
 
-// withMemory charges a request for its messages.
+// withMemory gives a request its holder, and charges it for its answers.
 func (g *gateway) withMemory(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		wire := wireOf(ctx)
-		s := &chargedStream{ServerStream: stream, spec: spec, release: func() {}, holder: &quota.Holder{
+		s := &chargedStream{ServerStream: stream, holder: &quota.Holder{
 			Memory: &g.memory, Token: &grantOf(ctx).memory, Connection: wire.connection,
 			Streaming: spec.StreamType&connect.StreamTypeServer != 0,
 			Cut:       func() { _ = wire.SetWriteDeadline(time.Unix(1, 0)) },
 		}}
-		defer func() { s.release() }()
 		switch err := next(context.WithValue(ctx, holderKey{}, s.holder), spec, s); {
-		case !errors.Is(err, errNoRoom):
-			return err
-		case onlyAsks(spec):
+		case errors.Is(err, errNoTurn) && spec.StreamType&connect.StreamTypeClient == 0:
+			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, lastRetry, errNoTurn.Error()))
+		case errors.Is(err, errNoRoom) && onlyAsks(spec):
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, lastRetry, errNoRoom.Error()))
-		default:
+		case errors.Is(err, errNoRoom):
 			return cause.Error(cause.Unanswered(errNoRoom.Error()))
+		default:
+			return err
 		}
 	}
 }
@@ -62,28 +67,12 @@ func onlyAsks(spec connect.Spec) bool {
 
 type chargedStream struct {
 	connect.ServerStream
-	spec   connect.Spec
 	holder *quota.Holder
-	// release is for the request's message.
-	release func()
-}
-
-// Receive leaves operations to the submitter, which has its own bounds.
-func (s *chargedStream) Receive(message any) error {
-	if err := s.ServerStream.Receive(message); err != nil || !onlyAsks(s.spec) {
-		return err
-	}
-	release, err := hold(s.holder, nil, messageCopies*proto.Size(message.(proto.Message)))
-	if err == nil {
-		s.release = release
-	}
-	return err
 }
 
 func (s *chargedStream) Send(message any) error {
 	size := proto.Size(message.(proto.Message))
-	// To end a worker's stream would void its offers. It found room before it read them.
-	if _, offers := message.(*ferryv1.OffersResponse); offers {
+	if foundRoomBefore(message) && !isSmall(messageCopies*size) {
 		defer s.holder.Force(messageCopies * size)()
 	} else if release, err := hold(s.holder, nil, messageCopies*size); err == nil {
 		defer release()
@@ -94,9 +83,22 @@ func (s *chargedStream) Send(message any) error {
 	return s.ServerStream.Send(message)
 }
 
+// foundRoomBefore is true of answers to calls, and of offers. To refuse those would leave work in doubt.
+func foundRoomBefore(message any) bool {
+	switch response := message.(type) {
+	case *ferryv1.OffersResponse, *ferryv1.CallBatchResponse:
+		return true
+	case *ferryv1.CallStreamResponse:
+		return len(response.Answers) > 0
+	}
+	return false
+}
+
+func isSmall(bytes int) bool { return bytes <= messageCopies*smallBytes }
+
 // hold is the holder's Take, with no charge for what is small.
 func hold(h *quota.Holder, thing any, bytes int) (release func(), _ error) {
-	if bytes <= messageCopies*smallBytes {
+	if isSmall(bytes) {
 		return func() {}, nil
 	}
 	if release, ok := h.Take(thing, bytes); ok {

@@ -117,9 +117,9 @@ func TestAnAnswerWithNoRoomNeverSaysThatAChangeWasRefused(t *testing.T) {
 		return stream.Send(&ferryv1.LookupResponse{Text: string(make([]byte, 1<<20))})
 	})
 	for procedure, want := range map[string]ferryv1.Cause{
-		ferryv1connect.GatewayServiceLookupProcedure:    ferryv1.Cause_CAUSE_GATEWAY_FULL,
-		ferryv1connect.GatewayServiceCallProcedure:      ferryv1.Cause_CAUSE_UNANSWERED,
-		ferryv1connect.GatewayServiceCallBatchProcedure: ferryv1.Cause_CAUSE_UNANSWERED,
+		ferryv1connect.GatewayServiceLookupProcedure: ferryv1.Cause_CAUSE_GATEWAY_FULL,
+		ferryv1connect.GatewayServiceCallProcedure:   ferryv1.Cause_CAUSE_UNANSWERED,
+		ferryv1connect.GatewayServiceCancelProcedure: ferryv1.Cause_CAUSE_UNANSWERED,
 	} {
 		err := large(ctx, connect.Spec{Procedure: procedure}, &app{read: func(any) error { return nil }})
 		if cause.Of(err).GetCause() != want {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"tidewater.example/ferry/internal/gateway/content"
 )
 
 // A wire is a request's end of its connection.
@@ -14,11 +16,11 @@ type wire struct {
 
 type wireKey struct{}
 
-// withWire lets a handler call wireOf.
+// withWire lets a handler call wireOf, and set the gate for its messages.
 func withWire(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		own := wire{http.NewResponseController(w), r.RemoteAddr}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), wireKey{}, own)))
+		next.ServeHTTP(w, r.WithContext(context.WithValue(content.WithGate(r.Context()), wireKey{}, own)))
 	})
 }
 

@@ -25,24 +25,47 @@ type jsonCodec struct{ *connectproto.JSONCodec }
 func newJSONCodec() jsonCodec { return jsonCodec{connectproto.NewJSONCodec()} }
 
 func (jsonCodec) UnmarshalRead(ctx context.Context, from io.Reader, message any) error {
-	return rpc.Decoder(UnmarshalJSON).UnmarshalRead(ctx, from, message)
+	return rpc.Decoder(func(encoded []byte, message proto.Message) error {
+		return UnmarshalJSON(ctx, encoded, message)
+	}).UnmarshalRead(ctx, from, message)
 }
 
 // UnmarshalJSON decodes one request.
-func UnmarshalJSON(encoded []byte, message proto.Message) error {
-	if err := checkJSON(encoded, envelopeDepth+maxJSONDepth); err != nil {
+func UnmarshalJSON(ctx context.Context, encoded []byte, message proto.Message) error {
+	items, err := checkJSON(encoded, envelopeDepth+maxJSONDepth)
+	if err == nil {
+		err = pass(ctx, len(encoded), items)
+	}
+	if err != nil {
 		return err
 	}
 	return protojson.Unmarshal(encoded, message)
 }
 
-func newBinaryCodec() *rpc.BinaryCodec {
-	// A JSON object takes three levels of messages.
-	options := proto.UnmarshalOptions{RecursionLimit: envelopeDepth + 3*maxJSONDepth, DiscardUnknown: true}
-	return &rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, func(encoded []byte, message proto.Message) error {
+// binaryDepth allows for the three levels of messages that a JSON object takes.
+const binaryDepth = envelopeDepth + 3*maxJSONDepth
+
+type binaryCodec struct{ *rpc.BinaryCodec }
+
+func (c binaryCodec) UnmarshalRead(ctx context.Context, from io.Reader, message any) error {
+	return rpc.Decoder(func(encoded []byte, message proto.Message) error {
+		parts, err := countParts(encoded, message.ProtoReflect().Descriptor(), binaryDepth)
+		if err == nil {
+			err = pass(ctx, len(encoded), parts)
+		}
+		if err != nil {
+			return err
+		}
+		return c.Decode(encoded, message)
+	}).UnmarshalRead(ctx, from, message)
+}
+
+func newBinaryCodec() binaryCodec {
+	options := proto.UnmarshalOptions{RecursionLimit: binaryDepth, DiscardUnknown: true}
+	return binaryCodec{&rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, func(encoded []byte, message proto.Message) error {
 		if lent, is := message.(*lentRequest); is {
 			return lent.decode(encoded, options)
 		}
 		return options.Unmarshal(encoded, message)
-	})}
+	})}}
 }

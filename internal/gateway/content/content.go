@@ -52,7 +52,7 @@ func Body(raw []byte, text string, value *structpb.Value) ([]byte, *ferryv1.Fail
 		return nil, cause.Invalid("json: %v", err)
 	}
 	// A request's own bound on depth leaves room for the deepest envelope.
-	if err := checkJSON(body.Bytes(), maxJSONDepth); err != nil {
+	if _, err := checkJSON(body.Bytes(), maxJSONDepth); err != nil {
 		return nil, cause.Invalid("json: %v", err)
 	}
 	return bytes.TrimSuffix(body.Bytes(), []byte("\n")), nil
@@ -97,9 +97,9 @@ func Render(body []byte, encoding ferryv1.Encoding) (raw []byte, text string, va
 	if encoding == ferryv1.Encoding_ENCODING_UNSPECIFIED || !utf8.Valid(body) {
 		return body, "", nil
 	}
-	if encoding == ferryv1.Encoding_ENCODING_JSON && checkJSON(body, maxJSONDepth) == nil {
+	if encoding == ferryv1.Encoding_ENCODING_JSON {
 		value = new(structpb.Value)
-		if protojson.Unmarshal(body, value) == nil {
+		if _, err := checkJSON(body, maxJSONDepth); err == nil && protojson.Unmarshal(body, value) == nil {
 			return nil, "", value
 		}
 	}
@@ -108,8 +108,8 @@ func Render(body []byte, encoding ferryv1.Encoding) (raw []byte, text string, va
 
 // checkJSON refuses JSON that a protobuf Value would change or that is too costly to decode. It leaves
 // the syntax to the decoder.
-func checkJSON(data []byte, maxDepth int) error {
-	depth, items := 0, 0
+func checkJSON(data []byte, maxDepth int) (items int, _ error) {
+	depth := 0
 	for i := 0; i < len(data); i++ {
 		switch c := data[i]; {
 		case c == '"':
@@ -117,7 +117,7 @@ func checkJSON(data []byte, maxDepth int) error {
 		case c == '{' || c == '[':
 			depth, items = depth+1, items+1
 			if depth > maxDepth {
-				return errors.New("the JSON is nested too deeply; send such a payload as text")
+				return 0, errors.New("the JSON is nested too deeply; send such a payload as text")
 			}
 		case c == '}' || c == ']':
 			depth--
@@ -129,15 +129,15 @@ func checkJSON(data []byte, maxDepth int) error {
 				i++
 			}
 			if number := data[start : i+1]; !fitsDouble(number) {
-				return fmt.Errorf("the number %.40s would not be stored as written; send it as a string, or the "+
+				return 0, fmt.Errorf("the number %.40s would not be stored as written; send it as a string, or the "+
 					"payload as text", number)
 			}
 		}
 	}
 	if items > MaxItems {
-		return fmt.Errorf("the JSON has over %d values", MaxItems)
+		return 0, fmt.Errorf("the JSON has over %d values", MaxItems)
 	}
-	return nil
+	return items, nil
 }
 
 // endOfString returns the place of the quote that closes the one at start, or else the end of data.

@@ -47,7 +47,7 @@ func (s *lineStream) Receive(message any) error {
 	case len(encoded) > MaxRequestBytes:
 		return connect.Errorf(connect.CodeResourceExhausted, "the request is over %d bytes", MaxRequestBytes)
 	}
-	if err := content.UnmarshalJSON(encoded, message.(proto.Message)); err != nil {
+	if err := content.UnmarshalJSON(s.request.Context(), encoded, message.(proto.Message)); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return nil
