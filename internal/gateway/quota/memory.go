@@ -2,6 +2,7 @@ package quota
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -63,7 +64,8 @@ type Holder struct {
 	// Cut fails the message that the request is sending. It must not block.
 	Cut func()
 
-	bytes int
+	// bytes changes under the lock.
+	bytes atomic.Int64
 }
 
 // Take charges for a thing until release, unless there is no room. The thing is a pointer, or nil if none can share it.
@@ -116,18 +118,19 @@ func (h *Holder) add(thing any, bytes, holders int) {
 		delete(own.byConnection, h.Connection)
 	}
 	h.Memory.used += own.all.add(thing, bytes, holders)
-	h.bytes += holders * bytes
+	h.bytes.Add(int64(holders * bytes))
 }
 
 // findRoom cuts the token's stalled messages if there is none. It spares those that are like this request on its own
 // connection, or an app on a slow link would only ever ask for the same ones again.
 func (h *Holder) findRoom() bool {
-	free, onConnection := max(h.Memory.Limit-h.Memory.used+h.bytes, 0), 0
+	own := int(h.bytes.Load())
+	free, onConnection := max(h.Memory.Limit-h.Memory.used+own, 0), 0
 	if connection := h.Token.byConnection[h.Connection]; connection != nil {
 		onConnection = connection.bytes
 	}
-	others := h.Token.all.bytes - h.bytes
-	if others <= free && 2*(onConnection-h.bytes) <= (free+others)/2 {
+	others := h.Token.all.bytes - own
+	if others <= free && 2*(onConnection-own) <= (free+others)/2 {
 		return true
 	}
 	now := time.Now()
@@ -142,11 +145,11 @@ func (h *Holder) findRoom() bool {
 
 // Sending notes that the request waits for its app to read so many bytes, until done.
 func (h *Holder) Sending(bytes int) (done func()) {
-	h.Memory.mu.Lock()
-	defer h.Memory.mu.Unlock()
-	if h.bytes == 0 {
+	if h.bytes.Load() == 0 {
 		return func() {}
 	}
+	h.Memory.mu.Lock()
+	defer h.Memory.mu.Unlock()
 	h.Token.sending[h] = time.Now().Add(stallWait + time.Duration(bytes)*time.Second/slowestBytes)
 	return func() {
 		h.Memory.mu.Lock()
