@@ -28,15 +28,33 @@ type latest struct {
 	network *netfile.Network
 	changed chan struct{}
 	heard   directory.Heard
+	// alone is nil unless the process is a rehearsal's, and then names its ledger.
+	alone atomic.Pointer[string]
 	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.
 	noting sync.Mutex
+	// inOffice is what the node's engine has given, if any has.
+	inOffice atomic.Pointer[func() bool]
+}
+
+// isInOffice is false for a node that a recovery may have replaced.
+func (l *latest) isInOffice() bool {
+	is := l.inOffice.Load()
+	return is == nil || (*is)()
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.
 func (l *latest) withHeard() *netfile.Network {
-	return l.heard.Over(l.after(context.Background(), nil))
+	return l.reachable(l.heard.Over(l.after(context.Background(), nil)))
+}
+
+// reachable leaves out what the process must not deal with.
+func (l *latest) reachable(network *netfile.Network) *netfile.Network {
+	if own := l.alone.Load(); own != nil {
+		return withOnly(network, *own)
+	}
+	return network
 }
 
 func (l *latest) set(network *netfile.Network) {
