@@ -177,7 +177,8 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: log, Metrics: cfg.Metrics,
 	})
 
-	services := connect.NewServer(g.admit, g.withMemory, withReceiving, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
+	services := connect.NewServer(g.admit, g.withMemory, withReceiving, withAnswerLimit,
+		front.WithHeartbeats, content.WithLentCalls)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 	ferryv1connect.RegisterDocumentServiceHandler(services, g.documents)
 

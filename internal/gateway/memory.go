@@ -31,7 +31,7 @@ var (
 	errNoRoom = errors.New("the token's other requests have its share of the gateway's memory, in blocks that they " +
 		"read and in answers that are not read yet")
 	// errNoTurn is for a message of which nothing has been submitted.
-	errNoTurn = errors.New("the token's other requests have its share of the gateway's memory, so this one was not read")
+	errNoTurn = errors.New("the token's other requests have its share of the gateway's memory, so this was not read")
 )
 
 type holderKey struct{}

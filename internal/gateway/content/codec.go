@@ -62,10 +62,11 @@ func (c binaryCodec) UnmarshalRead(ctx context.Context, from io.Reader, message 
 
 func newBinaryCodec() binaryCodec {
 	options := proto.UnmarshalOptions{RecursionLimit: binaryDepth, DiscardUnknown: true}
-	return binaryCodec{&rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, func(encoded []byte, message proto.Message) error {
+	decode := func(encoded []byte, message proto.Message) error {
 		if lent, is := message.(*lentRequest); is {
 			return lent.decode(encoded, options)
 		}
 		return options.Unmarshal(encoded, message)
-	})}}
+	}
+	return binaryCodec{&rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, decode)}}
 }
