@@ -7,17 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/transport/failover"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -245,24 +242,6 @@ func (c *Client) ListErasures(ctx context.Context, service string) iter.Seq2[*fe
 // ErrUnsalted comes with a proof that is sound, but cannot prove the content of a document that is on its way or
 // damaged. Get another before erasing that document.
 var ErrUnsalted = errors.New("the proof lacks the salt of a document that is on its way or damaged")
-
-// saltWait is how long a proof waits for its documents. A peer that withholds one must not withhold the proof.
-const saltWait = 5 * time.Second
-
-func (c *Client) awaitSalts(
-	ctx context.Context, req *ferryv1.ProveRequest, res *ferryv1.ProveResponse,
-) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, saltWait)
-	defer cancel()
-	for pauses := (wake.Backoff{First: minPause, Most: time.Second}); len(res.UnsaltedDocuments) > 0; {
-		if !pauses.Wait(ctx) {
-			return []byte(res.Proof), fmt.Errorf("%w: %s", ErrUnsalted, strings.Join(res.UnsaltedDocuments, ", "))
-		} else if later, err := read(ctx, c, req, service.Prove); err == nil {
-			res = later
-		}
-	}
-	return []byte(res.Proof), nil
-}
 
 // checkAttaching fails unless the service is known to have had a document. A gateway of an earlier release drops a
 // request's attachments, and only for such a service does the ledger refuse what that gateway sends.

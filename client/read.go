@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"strings"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
@@ -67,7 +69,10 @@ func (c *Client) prove(ctx context.Context, req *ferryv1.ProveRequest) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	return c.awaitSalts(ctx, req, res)
+	if len(res.UnsaltedDocuments) > 0 {
+		err = fmt.Errorf("%w: %s", ErrUnsalted, strings.Join(res.UnsaltedDocuments, ", "))
+	}
+	return []byte(res.Proof), err
 }
 
 // ListCalls returns a page of the ended calls that req asks for, oldest first. While the page has a Next,

@@ -231,7 +231,11 @@ func TestAProofIsGivenWhileItsDocumentIsOnItsWayAndSaysWhatItLacks(t *testing.T)
 	w.rot(part[0])
 	w.work(false, func(*ferryv1.Offer) client.Vote { return client.Vote{Attachments: []*client.Attachment{{Id: id}}} })
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Key: "k"}, 0, "")
+	began := time.Now()
 	res, err := w.Link("port", w.Token("port")).Prove(w.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "k"})
+	if time.Since(began) < 5*time.Second {
+		t.Error("the gateway has not waited for the document")
+	}
 	if w.Must(err); !slices.Equal(res.UnsaltedDocuments, []string{id}) {
 		t.Errorf("the gateway says that its proof lacks %v", res.UnsaltedDocuments)
 	}

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/proof"
 	"tidewater.example/ferry/internal/wire/route"
@@ -67,8 +68,29 @@ func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (
 	})
 }
 
-// export reads a proof from a finalized block, in one of the token's turns at the history.
+// export waits a little for a proof's documents, but holds neither the proof nor a turn meanwhile. It never waits for
+// long, or a peer could withhold the proof of its own result.
 func (g *gateway) export(
+	ctx context.Context, prove func(context.Context, proof.Ledger) (*proof.Proof, error),
+) (*ferryv1.ProveResponse, error) {
+	var service string
+	var refs document.Refs
+	res, err := g.exportNow(ctx, func(ctx context.Context, source proof.Ledger) (*proof.Proof, error) {
+		exported, err := prove(ctx, source)
+		if err == nil {
+			service, refs = exported.Documents()
+		}
+		return exported, err
+	})
+	if err != nil || len(res.UnsaltedDocuments) == 0 {
+		return res, err
+	}
+	g.documents.AwaitAll(ctx, service, refs)
+	return g.exportNow(ctx, prove)
+}
+
+// exportNow reads a proof from a finalized block, in one of the token's turns at the history.
+func (g *gateway) exportNow(
 	ctx context.Context, prove func(context.Context, proof.Ledger) (*proof.Proof, error),
 ) (*ferryv1.ProveResponse, error) {
 	done, err := g.beginHistoryRead(ctx)

@@ -81,18 +81,27 @@ func (k *Keeper) inTurn(service string, transfer func() error) error {
 	return transfer()
 }
 
-// await is find for a request that can wait a little.
+// await is findSoon for an app's request.
 func (k *Keeper) await(ctx context.Context, service, id string) (head, error) {
 	name, err := k.nameOf(ctx, service, id)
 	if err != nil {
 		return head{}, err
 	}
-	for began := time.Now(); ; {
-		if h, err := k.find(ctx, name); !errors.Is(err, errOnItsWay) {
+	h, err := k.findSoon(ctx, name, time.Now())
+	if errors.Is(err, errOnItsWay) {
+		err = failed(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, arrivalPoll,
+			"the document is on its way; `ferry doctor` tells if it is stuck"))
+	}
+	return h, err
+}
+
+// findSoon is find, once the document has come or arrivalWait has passed since some time.
+func (k *Keeper) findSoon(ctx context.Context, name copyName, began time.Time) (head, error) {
+	for {
+		h, err := k.find(ctx, name)
+		if waited := time.Since(began); !errors.Is(err, errOnItsWay) || waited > arrivalWait ||
+			!wake.Sleep(ctx, min(waited+firstRetry, arrivalPoll)) {
 			return h, err
-		} else if time.Since(began) > arrivalWait || !wake.Sleep(ctx, min(time.Since(began)+firstRetry, arrivalPoll)) {
-			return h, failed(cause.Retryable(ferryv1.Cause_CAUSE_NOT_SETTLED, arrivalPoll,
-				"the document is on its way; `ferry doctor` tells if it is stuck"))
 		}
 	}
 }
@@ -243,8 +252,15 @@ func (k *Keeper) ListErasures(
 	return page, nil
 }
 
+// AwaitAll waits for some of a service's documents that are on their way, and no longer for all than for one.
+func (k *Keeper) AwaitAll(ctx context.Context, service string, refs document.Refs) {
+	began := time.Now()
+	for _, ref := range refs {
+		_, _ = k.findSoon(ctx, copyName{service, ref.ID}, began) // Whoever reads it next hears what is wrong.
+	}
+}
+
 // Salts returns those of a service's documents that are not erased, by ID, and the IDs whose salts it cannot give now.
-// It waits for none, or a peer could withhold the proof of its own result.
 func (k *Keeper) Salts(
 	ctx context.Context, service string, refs document.Refs,
 ) (salts map[string][]byte, unsalted []string, _ error) {
