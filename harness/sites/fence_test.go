@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -144,4 +145,21 @@ func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
 	w.cutPower()
 	w.startPort()
 	w.Eventually("doctor", "its start is cold, so it waits for one member") // With no fence, it would wait for all.
+}
+
+// The nodes write their spans there while they wait.
+func TestAColdStartTakesNoArchiveWithOnlySpansForTheOneThatHadItsCopies(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Until("the archive has a span, and the ledger is idle", func() bool {
+		before := w.height()
+		time.Sleep(time.Second)
+		return len(objects(archive, "port/*/*")) > 0 && w.height() == before
+	})
+	w.Stop(portNodes...)
+	w.cutPower()
+	w.Must(os.RemoveAll(filepath.Join(archive, "port.recovery")))
+	w.startPort()
+	w.Eventually("doctor", "its start is cold", "has no answer from port.archive")
 }

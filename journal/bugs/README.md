@@ -498,6 +498,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
 - [own-buckets-hide-a-rival](own-buckets-hide-a-rival.md): With a bucket for each node, most nodes did not see a rival history.
 - [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
+- [own-spans-pass-for-the-archives-answer](own-spans-pass-for-the-archives-answer.md): A node's own spans passed for an empty archive's answer.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
@@ -786,6 +787,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
+- [spare-looks-at-too-few-seats](spare-looks-at-too-few-seats.md): A spare looked for later blocks under too few seats.
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
 - [spares-overrule-a-dismissal](spares-overrule-a-dismissal.md): Two spares could overrule a dismissal.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A node that has been replaced signs nothing, but it could still answer from its old state. So it asks the archive.
@@ -71,36 +72,56 @@ func (k *Keeper) nextUnclaimed() uint64 {
 	return max(k.fence.claimed.Load(), k.config.Store.Attested()) + 1
 }
 
-// checkNoTwin comes before a look at the gate, whose floor stands in for a copy that has been deleted. A spare looks at
-// so many seats that one of them has copied any attested block.
+// checkNoTwin comes before a look at the gate, whose floor stands in for a copy that has been deleted.
 func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
-	var tags []string
-	from := k.folder
-	if seat.Key != nil {
-		tags = append(tags, tagOf(seat.Key))
-	} else {
-		validators := quorum.Validators(seat.Root.Data)
-		for _, key := range validators[:quorum.Faulty(len(validators))+1] {
-			tags = append(tags, publicTag(key))
-		}
-		from = k.everywhere()
-	}
 	next := k.nextUnclaimed()
-	for _, tag := range tags {
-		_, err := from.getBlock(ctx, archive.Object{Name: k.blockName(tag, next)}, next)
-		if isSilence(err) {
-			return err
-		} else if err != nil {
-			continue
+	var err error
+	if seat.Key != nil {
+		err = k.checkUncopied(ctx, tagOf(seat.Key), next)
+	} else {
+		err = k.everywhere().checkUnattested(ctx, seat.Root, next)
+	}
+	if !errors.Is(err, errOvertaken) {
+		return err
+	}
+	for began := time.Now(); next == k.nextUnclaimed(); {
+		if time.Since(began) >= followWithin || !wake.Sleep(ctx, followPoll) {
+			return errOvertaken
 		}
-		for began := time.Now(); next == k.nextUnclaimed(); {
-			if time.Since(began) >= followWithin || !wake.Sleep(ctx, followPoll) {
-				return errOvertaken
-			}
-		}
-		break
 	}
 	return nil
+}
+
+// checkUncopied fails with errOvertaken if a validator has copied a block.
+func (f folder) checkUncopied(ctx context.Context, tag string, height uint64) error {
+	_, err := f.getBlock(ctx, archive.Object{Name: f.blockName(tag, height)}, height)
+	if err == nil {
+		return errOvertaken
+	} else if isSilence(err) {
+		return err
+	}
+	return nil
+}
+
+// checkUnattested is for a spare, which has no copies of its own. It returns nil once so many seats lack a copy that
+// one of them would be a sound signer of the block.
+func (f folder) checkUnattested(ctx context.Context, root route.TrustRoot, height uint64) (failures error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	validators := quorum.Validators(root.Data)
+	size, answers := len(validators), make(chan error, len(validators))
+	for _, key := range validators {
+		go func() { answers <- f.checkUncopied(ctx, publicTag(key), height) }()
+	}
+	wanted := size - quorum.Threshold(size) + quorum.Faulty(size) + 1
+	for range validators {
+		if err := <-answers; err != nil {
+			failures = errors.Join(failures, err)
+		} else if wanted--; wanted == 0 {
+			return nil
+		}
+	}
+	return failures
 }
 
 // checkSeat returns the node's gate, unless it is a spare.

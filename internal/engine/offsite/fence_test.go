@@ -314,3 +314,28 @@ func TestAValidatorThatGaveUpItsGateReturnsOnAnyMachineOnceItHasStarted(t *testi
 	v.Started()
 	h.want("a block after it", v.sign(2, 0), nil)
 }
+
+func TestASpareDeniesNothingBesideASlowSeatAndALiar(t *testing.T) {
+	for slow := range 4 {
+		for liar := range 4 {
+			h := newHistory(t)
+			spare := h.rival().validator(-1)
+			h.must(h.validator(liar).sign(1, 0))
+			h.want("a denial beside one copy", spare.CheckCurrent(t.Context()), nil)
+			if slow == liar {
+				continue
+			}
+			h.must(h.Remove(t.Context(), h.blockName(tagOf(h.keys[liar]), 1)))
+			for seat := range 4 {
+				if seat != slow && seat != liar {
+					h.must(h.validator(seat).sign(1, 0))
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), followWithin/4)
+			if spare.CheckCurrent(ctx) == nil {
+				t.Errorf("it denies a block that all but seat %d have signed, and seat %d has not copied", slow, liar)
+			}
+			cancel()
+		}
+	}
+}

@@ -179,7 +179,9 @@ func (w witnesses) askArchive(ctx context.Context, tip hindsight.Tip) (untrusted
 	switch later, err := w.laterCopy(ctx, max(tip.Height, tip.Marked, w.generation.Height)); {
 	case later > 0:
 		return untrusted, fmt.Errorf("%w: it has a copy of block %d", sighting.ErrOldData, later)
-	case errors.Is(err, offsite.ErrEmpty) && (tip.Height <= catalog.SpanBlocks || hasSpans(ctx, w.past)):
+	// A node that waits puts its own spans into an empty archive, so those cannot stand for off-site copies.
+	case errors.Is(err, offsite.ErrEmpty) &&
+		(tip.Height <= catalog.SpanBlocks || (w.forCommand() || !w.past.OffSite) && hasSpans(ctx, w.past)):
 		return untrusted, failure
 	default:
 		// An archive that has nothing of an older ledger may be the bare mount point of the true one.
