@@ -141,9 +141,11 @@ func TestTheAdminMovesALedgerWhoseBucketIsLostAndEveryNodeFollows(t *testing.T) 
 func TestARestoreReadsThePresentBucketThoughItsFileNamesAFormerOne(t *testing.T) {
 	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
 	e := newEstateIn(t, first.url)
-	e.restartWith(fmt.Sprintf("archive = '%s'\noff_site = true\n", first.url))
 	e.Expect("admin archive port "+second.url, 0)
 	e.awaitWholeArchive()
+	for _, m := range e.machines {
+		e.writeSettings(m.Layout, fmt.Sprintf("archive = '%s'\noff_site = true\n", first.url))
+	}
 	first.lost.Store(true)
 	e.comeBack()
 	e.call()
