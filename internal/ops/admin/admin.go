@@ -118,10 +118,8 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	change, err := a.derive(ctx, current, edit)
 	if err != nil || change == (registry.Change{}) {
 		return 0, err
-	} else if draft, ownRecord := change.Draft(a.Ledger.Name); ownRecord && takesDrafts(current) {
-		return a.enterOnceApproved(ctx, draft, change)
 	}
-	return a.Admin(ctx, change)
+	return a.submit(ctx, current, change)
 }
 
 // derive returns the change that Apply signs, which is zero if the registry shows it already.
@@ -227,7 +225,7 @@ func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger, verified *rou
 			return registry.Change{}, nil
 		}
 		entry := a.network.Peer(a.Ledger, peer)
-		entry.Root = *cmp.Or(verified, &entry.Root)
+		entry.Root, entry.Accept = *cmp.Or(verified, &entry.Root), a.Accepts(r)
 		return registry.Change{SetPeer: &entry}, nil
 	})
 }
