@@ -15,6 +15,8 @@ Gateways learn those from `Info`, and believe only the peers that all the agreei
 
 Two of four nodes make the search, and the others start warm. So a node in doubt says so in its reports, and a warm one that hears it asks for itself. A liar gains only that search. To take a sibling's list would let it name any peer.
 
+Sixty members of one validator each ran on four cores, with one MinIO. All were killed and their memory cleared, and five stayed down. With no command, each of the other 55 had carried a call after 17.8 s, as long as the founding had taken. Calls to the five had ended 7.1 s after those started. That is one run.
+
 ## Keys
 
 A look-up by key names no peer. The first design denied no key while any peer was unheard. But the PostgreSQL connector finds its place by keys that have no call, so one member that is down would have stopped every pair of that database.
