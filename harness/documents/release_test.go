@@ -30,7 +30,7 @@ func (w *world) runAs(binary, prefix string) {
 
 func TestA2NoProcessOfTheLastReleaseLosesADocument(t *testing.T) {
 	t.Parallel()
-	released := testnet.BuildLastRelease(t, "cmd/ferry")
+	released := testnet.BuildOldestRelease(t, "cmd/ferry")
 	older := plan("older")
 	older.Rules = broker.OldestRules
 	w := start(t, nil, older)
@@ -76,7 +76,7 @@ func TestA2NoProcessOfTheLastReleaseLosesADocument(t *testing.T) {
 
 func TestA2APeersDocumentDoesNotShutOutAServicesOlderGateways(t *testing.T) {
 	t.Parallel()
-	released := testnet.BuildLastRelease(t, "cmd/ferry")
+	released := testnet.BuildOldestRelease(t, "cmd/ferry")
 	w := start(t, nil)
 	w.runAs(released, "customs.gateway")
 	w.expectEnd(client.Call{From: "echo", To: "customs/echo"}, 0, "")

@@ -7,12 +7,13 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// leaveOlderRules takes both ways of docs/operate/upgrades.md, from the last release's programs under the rules before
-// its own.
-func leaveOlderRules(t *testing.T, released string) {
+// leaveOlderRules takes both ways of docs/operate/upgrades.md, from the programs of a release that ran such rules.
+func leaveOlderRules(t *testing.T) {
 	t.Parallel()
+	released := testnet.BuildOldestRelease(t, "examples/trade/ferry-trade")
 	n := foundOn(t, released, func(file string) string {
 		return regexp.MustCompile(`rules = \d+`).ReplaceAllString(file, fmt.Sprint("rules = ", broker.OldestRules-1))
 	})
@@ -34,7 +35,7 @@ func leaveOlderRules(t *testing.T, released string) {
 
 	t.Log("carrier is lifted")
 	load.replace(n.Operator, shutDown, "carrier.node0", "carrier.gateway0")
-	n.raiseRules("carrier")
+	n.raiseFrom(broker.OldestRules, "carrier")
 
 	load.finishOpenCalls()
 	load.stop()

@@ -30,7 +30,7 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
 	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
 	t.Run("serves under the newest rules", func(t *testing.T) { overlookItsGateway(t, released) })
-	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
+	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t) })
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
 	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })
@@ -236,9 +236,11 @@ func isReady(ctx context.Context, p *launch.Process) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-func (n *upgrading) raiseRules(member string) {
+func (n *upgrading) raiseRules(member string) { n.raiseFrom(testnet.LastRules, member) }
+
+func (n *upgrading) raiseFrom(rules int, member string) {
 	n.Helper()
-	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", broker.OldestRules))
+	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", rules))
 	// A node that has just started may still be catching up, and the command would then rightly send nothing.
 	for _, node := range n.Network().Ledger(member).Nodes {
 		n.readEveryBlock(node.Name)

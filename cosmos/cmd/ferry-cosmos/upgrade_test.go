@@ -9,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
@@ -22,7 +21,7 @@ func TestAChainOfTheLastReleaseUpgradesOneProcessAtATime(t *testing.T) {
 	plan := netfile.Plan{Name: "upgrade", Relays: 1, Ledgers: []netfile.LedgerPlan{
 		exampleChain("bank", 4, 200, nil), exampleChain("shop", 1, 200, nil),
 	}}
-	plan.Ledgers[0].Rules, plan.Ledgers[1].Rules = broker.OldestRules, broker.OldestRules
+	plan.Ledgers[0].Rules, plan.Ledgers[1].Rules = testnet.LastRules, testnet.LastRules
 	n := generate(t, plan)
 	bank := n.Ledger("bank")
 	var validators []ed25519.PublicKey

@@ -7,8 +7,18 @@ import (
 	"testing"
 )
 
-// lastRelease is the commit whose networks must upgrade while they run. Its newest rules are broker.OldestRules.
-const lastRelease = "56d5d29148a68384ab90a32f7ceb1c6eb03508e4"
+const (
+	// lastRelease is the commit whose networks must upgrade while they run, and LastRules are its newest.
+	lastRelease = "d3d813ff640ae12605e520a3c43e0123d2b4a292"
+	LastRules   = 7
+	// oldestRelease is the one whose newest rules are broker.OldestRules.
+	oldestRelease = "56d5d29148a68384ab90a32f7ceb1c6eb03508e4"
+)
+
+// BuildOldestRelease is BuildLastRelease for oldestRelease.
+func BuildOldestRelease(t testing.TB, folder string) (binary string) {
+	return Build(t, filepath.Join(Source(t, oldestRelease), folder))
+}
 
 // BuildLastRelease compiles the program in one of that release's folders from the repository's history.
 func BuildLastRelease(t testing.TB, folder string) (binary string) {
