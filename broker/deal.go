@@ -226,6 +226,7 @@ func (b *Block) endDeal(d *deal, reason contract.Reason, result []byte) {
 			b.store.Delete(b.agreedKey(b.legPair(d, i), leg.Index))
 		}
 	}
+	b.noteUndone(d, reason)
 	d.ended, d.appointment = true, slot{}
 	b.setDeal(d)
 	for i, leg := range d.Legs {

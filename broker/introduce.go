@@ -23,10 +23,14 @@ const firstFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | 
 
 // features are what the ledger reads. A later one must wait for the rules that bring it.
 func (s *settings) features() route.Features {
+	reads := firstFeatures | route.ReadsFullLegs
 	if s.versions.Rules >= txn.DealTermsRules {
-		return firstFeatures | route.ReadsFullLegs | route.ReadsDealTerms | route.ReadsDocuments
+		reads |= route.ReadsDealTerms | route.ReadsDocuments
 	}
-	return firstFeatures | route.ReadsFullLegs
+	if s.versions.Rules >= registry.GuardedRules {
+		reads |= route.ReadsLostLegs
+	}
+	return reads
 }
 
 // acquaintance is what two peers have told each other.

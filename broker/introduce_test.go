@@ -17,7 +17,7 @@ func (f *fixture) upgrade(l *brokertest.Ledger) {
 	l.Step()
 }
 
-const allFeatures = route.ReadsDocuments |
+const allFeatures = route.ReadsDocuments | route.ReadsLostLegs |
 	route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
 	route.ReadsFullLegs | route.ReadsDealTerms
 

@@ -55,7 +55,7 @@ const (
 	tagRoster       = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
 	tagLateSettled  = 'y' // pair, page: the blocks in which calls that were deferred settled
 	tagSecondsHeap  = 'z' // service, position: a second in which it has appointments
-	tagDeal         = '4' // deal: the source's record, until its outcome
+	tagDeal         = '4' // deal: the source's record, until its outcome; deal, zero: see noteUndone
 	tagLeg          = '5' // deal: a destination's record, until its leg has ended
 	tagLegPayload   = '6' // deal: that leg's payload
 	tagAdminLog     = '@' // see admin_log.go

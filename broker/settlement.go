@@ -257,24 +257,6 @@ func (b *Block) signedAsExecuted(d *deal) bool {
 	return false
 }
 
-// hearTheGone has a leg that is past its deadline take a source that is gone to have aborted, and each such leg to have
-// disowned the deal. The others agree whatever one ledger says, and each of them needs a settlement of its own.
-// It reports whether that has ended the leg, which then has its next appointment.
-func (b *Block) hearTheGone(l *leg) (ended bool) {
-	if b.routesWith(l.Source.Ledger).gone() {
-		b.takeAbort(l)
-	}
-	for i, other := range l.Legs {
-		if i != l.own && b.routesWith(other.To.Ledger).gone() {
-			if b.settings.legsWaver() && !l.doubts.Has(l.own) && !l.sures.Has(i) {
-				l.wavers.Add(l.own)
-			}
-			b.hearLeg(l, i, route.SaysNever)
-		}
-	}
-	return !l.open()
-}
-
 // Unacked yields the messages for a peer that it may lack: those that are sealed and not acked, and those that wait in
 // the outboxes of some pairs from it and of the route's words. They are a gone ledger's last words.
 func (v *View) Unacked(peer string, pairs []route.Pair) iter.Seq[route.Message] {

@@ -74,6 +74,8 @@ func (b *Block) takeWord(r *peerRoutes, body []byte) {
 	}
 	answers, l := word.Stance&route.Asks != 0 && !r.owesResults(), b.leg(word.ID)
 	switch {
+	case l == nil && answers && word.Manifest.Source.Ledger == b.broker.config.Ledger:
+		b.giveLeave(r, &word)
 	case l == nil && answers:
 		b.disown(r, &word)
 	case l == nil:
@@ -83,6 +85,8 @@ func (b *Block) takeWord(r *peerRoutes, body []byte) {
 			l.stage = locked
 			l.locks.Add(l.own)
 			b.weigh(l, before)
+		} else if word.Stance == route.SaysNever {
+			b.takeLeave(l)
 		}
 	case l.Find(r.peer.Name) >= 0:
 		b.hearLeg(l, l.Find(r.peer.Name), word.Stance)

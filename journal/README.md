@@ -98,6 +98,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [generations](generations.md): a recovery names its block, and leaves every other history's votes, blocks and nodes behind.
 - [cold-starts](cold-starts.md): whom a starting node asks and waits for.
 - [dismissals](dismissals.md): telling validators that they must not run.
+- [two-lost-legs](two-lost-legs.md): why a leg that has lost two others asks its source.
 - [applied-settlements](applied-settlements.md): what shows that a settlement was applied.
 - [light-client](light-client.md): readers count the keys of a set that is shown to be in office, and their trust expires.
 - [cosmos-light-client](cosmos-light-client.md): a Cosmos adapter believes only what its chain proves.

@@ -27,7 +27,7 @@ var storiesSince = map[uint32]map[string]story{
 	},
 	8: {
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
-		"settled document": {play: settledDocument},
+		"settled document": {play: settledDocument}, "leg outlives two": {play: legOutlivesTwo},
 	},
 }
 

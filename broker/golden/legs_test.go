@@ -174,11 +174,15 @@ func goneLegDisagrees(w *world) {
 }
 
 func (s *stage) settleWithC(l *brokertest.Ledger, calls ...registry.Agreed) {
-	peer := *l.View().Registry().Peer("c")
+	s.settleWith(l, "c", calls...)
+}
+
+func (s *stage) settleWith(l *brokertest.Ledger, gone string, calls ...registry.Agreed) {
+	peer := *l.View().Registry().Peer(gone)
 	peer.Suspended = true
-	heard, _, _ := l.View().Receiver("c")
-	settlement := registry.Settlement{Peer: "c", Heard: heard.Cursor.Link, Calls: calls}
-	settlement.Sign(brokertest.Network, l.Name, brokertest.Key("the admin of c"))
+	heard, _, _ := l.View().Receiver(gone)
+	settlement := registry.Settlement{Peer: gone, Heard: heard.Cursor.Link, Calls: calls}
+	settlement.Sign(brokertest.Network, l.Name, brokertest.Key("the admin of "+gone))
 	s.change(l, registry.Change{SetPeer: &peer}, registry.Change{Settle: &settlement})
 }
 
@@ -195,4 +199,21 @@ func twoLegsOutliveAThird(w *world) {
 		s.rounds(4, s.a, s.b, d)
 	}
 	s.is([]any{s.ran(s.b, "Abort"), s.ran(d, "Abort"), reasons(s.a)}, "[1 1 [failed]]")
+}
+
+// The leg that is left aborts only once its source has settled too.
+func legOutlivesTwo(w *world) {
+	s := w.stage("abcd", clerk()).acquainted()
+	s.do(s.a, s.deal("", time.Minute, "b/app", "c/app", "d/app"))
+	s.rounds(1)
+	s.step(s.a, slices.Concat(s.b.Pending(s.a), s.all[2].Pending(s.a), s.all[3].Pending(s.a))...)
+	s.rounds(1, s.a, s.b)
+	for l, calls := range [][]registry.Agreed{nil, {{From: "app", To: "app", First: 1, Count: 1}}} {
+		s.is(s.ran(s.b, "Abort"), 0)
+		s.settleWith(s.all[1-l], "c", calls...)
+		s.settleWith(s.all[1-l], "d", calls...)
+		s.jump(10 * time.Minute)
+		s.rounds(5, s.a, s.b)
+	}
+	s.is([]any{s.ran(s.b, "Abort"), reasons(s.a)}, "[1 [failed]]")
 }

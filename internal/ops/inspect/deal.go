@@ -49,5 +49,6 @@ func inDoubt(r *Route) Finding {
 		fmt.Sprintf("legs between %s and %s whose deals are open past their deadlines: %d", r.From, r.To,
 			r.Destination.InDoubt),
 		"`ferry pending` and `ferry trace` name each deal's ledgers; they end once those can all reach each other, "+
-			"or have all settled with one that is gone")
+			"or have all settled with those that are gone; if two are gone and the source has paid, a settlement must "+
+			"name the deal with --committed")
 }

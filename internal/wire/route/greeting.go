@@ -32,6 +32,9 @@ const (
 // ReadsDocuments is for messages that have a parcel, and those of kind Release.
 const ReadsDocuments Features = 1 << 10
 
+// ReadsLostLegs is for the question of a leg that has lost two others, to its deal's source.
+const ReadsLostLegs Features = 1 << 11
+
 // Has reports whether the set includes all of another.
 func (f Features) Has(wanted Features) bool { return f&wanted == wanted }
 

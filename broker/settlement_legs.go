@@ -1,0 +1,83 @@
+package broker
+
+import (
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A source pays on the word of two legs. If two are lost, both may have given it, whatever their settlements say. So a
+// leg gives up two only with its source's leave (R29). See journal/two-lost-legs.md.
+
+func (b *Block) goneLegs(m *route.Manifest) (gone route.LegSet) {
+	for i, leg := range m.Legs {
+		if r := b.routesWith(leg.To.Ledger); r != nil && r.gone() { // A leg has no route to itself.
+			gone.Add(i)
+		}
+	}
+	return gone
+}
+
+// hearTheGone has a leg that is past its deadline take a source that is gone to have aborted, and each such leg to have
+// disowned the deal. The others agree whatever one ledger says, and each of them needs a settlement of its own.
+// It reports whether that has ended the leg, which then has its next appointment.
+func (b *Block) hearTheGone(l *leg) (ended bool) {
+	source := b.routesWith(l.Source.Ledger)
+	if source.gone() {
+		b.takeAbort(l)
+	}
+	question := &route.DealWord{Stance: route.Asks, Manifest: l.Manifest}
+	switch answers := source.told.reads & b.settings.features(); {
+	case !answers.Has(route.ReadsLostLegs) || source.gone() || l.stage != locked ||
+		b.goneLegs(&l.Manifest).Len() < witnesses:
+		b.giveUpTheGone(l)
+	case b.mayAsk(source, question):
+		b.say(l.Source.Ledger, &l.Manifest, question)
+	}
+	return !l.open()
+}
+
+func (b *Block) giveUpTheGone(l *leg) {
+	for i, gone := 0, b.goneLegs(&l.Manifest); i < len(l.Legs); i++ {
+		if !gone.Has(i) {
+			continue
+		}
+		if b.settings.legsWaver() && !l.doubts.Has(l.own) && !l.sures.Has(i) {
+			l.wavers.Add(l.own)
+		}
+		b.hearLeg(l, i, route.SaysNever)
+	}
+}
+
+// takeLeave is the source's answer. It hastens nothing that settlements and the deadline would not do without it.
+func (b *Block) takeLeave(l *leg) {
+	if b.settings.features().Has(route.ReadsLostLegs) && l.stage == locked && b.clockMs > l.DeadlineMs {
+		b.giveUpTheGone(l)
+	}
+}
+
+// giveLeave answers a leg once the deal can no longer be executed on the word of lost legs alone. It says nothing of
+// one that has been, so that leg stays locked until a settlement says that another has committed.
+func (b *Block) giveLeave(asker *peerRoutes, word *route.DealWord) {
+	if !b.settings.features().Has(route.ReadsLostLegs) || word.Manifest.Find(asker.peer.Name) < 0 {
+		return
+	}
+	leave := b.store.Get(b.undoneKey(word.ID)) != nil
+	if d := b.deal(word.ID); d != nil && !d.ended {
+		gone := b.goneLegs(&d.Manifest)
+		leave = gone.Len() >= witnesses && (gone&d.Committed).Len() < witnesses
+	}
+	if leave {
+		b.say(asker.peer.Name, &word.Manifest, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
+	}
+}
+
+// noteUndone keeps for good that a deal was rolled back after all, if a leg may yet ask.
+func (b *Block) noteUndone(d *deal, reason contract.Reason) {
+	if b.settings.versions.Rules >= registry.GuardedRules && d.committing && reason != contract.Executed &&
+		d.Committed|d.RolledBack|b.goneLegs(&d.Manifest) != d.All() {
+		b.store.Set(b.undoneKey(d.id), []byte{1})
+	}
+}
+
+func (s *state) undoneKey(id route.Hash) []byte { return s.keys.plain(tagDeal, append(id[:], 0)) }

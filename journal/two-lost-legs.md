@@ -1,0 +1,31 @@
+# A deal that has lost two legs
+
+## The problem
+
+A source pays once two legs say that they have committed. If both are then lost, and both admins sign with no copy that they had not, the leg that is left rolled back beside a source that had paid. A model found it by reading, and it was a known issue.
+
+That leg cannot tell this from a deal whose lost legs never committed, since it has heard the same in both. Only the source knows.
+
+## The options
+
+Only the last was built.
+
+| Option | Judgement |
+|---|---|
+| `sign` refuses to call a leg uncommitted without the last block | An admin with no bucket could then only say `--committed`, truly or not, even where one leg is lost and no split is possible. |
+| A locked leg commits when it has lost two | It parts no survivors, but pays for what the lost members may never have delivered, whatever their admins know. |
+| The source waits for every leg | One silent leg would hold up every deal. |
+| The source tells the leg to commit | A lying source could then split two sound legs after settlements that are right, which it cannot today. |
+| The source says that it has not paid yet | A relay may still bring it both legs' last words. |
+| The source promises an asker not to pay | One lying leg could hold up any deal. |
+| **The leg aborts only with the source's leave, which follows the source's own settlements** | Chosen. A source's word can only delay an abort, so a liar splits nothing by it. |
+
+A source forgets a deal at its outcome. Silence suits one that was executed. For one that was rolled back after the legs were told to commit, it keeps a mark for good, and only if a leg that is not gone has yet to end.
+
+## The cost
+
+With two legs lost, the others wait for the source's admin as well as their own. A source that lies can keep them locked until it is settled with too. After two wrong settlements they stay locked until one is corrected.
+
+It takes rules 8 at the leg and at the source. Three lost legs with three wrong settlements, of which the source has applied only two, can still part them.
+
+`TestR29TwoWrongSettlementsDoNotPartALegFromItsSource` has the case, and `TestR29TwoSettlementsByGuessPartNoSurvivors` has 120 random ones.
