@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// lastRelease is the commit whose networks must upgrade while they run, and LastRules are its newest.
+	// lastRelease is the commit whose networks must upgrade while they run.
 	lastRelease = "d3d813ff640ae12605e520a3c43e0123d2b4a292"
-	LastRules   = 7
+	// LastRules are its newest.
+	LastRules = 7
 	// oldestRelease is the one whose newest rules are broker.OldestRules.
 	oldestRelease = "56d5d29148a68384ab90a32f7ceb1c6eb03508e4"
 )
