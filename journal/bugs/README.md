@@ -59,6 +59,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backed-up-watermark-refused](backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [backup-forgets-the-generation](backup-forgets-the-generation.md): A backup on a machine with only a kit was refused when needed.
 - [backup-from-before-a-vouch-gets-through](backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
 - [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
@@ -446,6 +447,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-gateways-clock-sweeps-fresh-uploads](one-gateways-clock-sweeps-fresh-uploads.md): One gateway's wrong clock swept fresh uploads.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
+- [one-lost-block-ends-all-backups](one-lost-block-ends-all-backups.md): One lost block ended all backups, and listings of later days.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
 - [one-node-chooses-the-call-to-skip](one-node-chooses-the-call-to-skip.md): One node chose the call that the admin skipped.
 - [one-node-destroys-archived-history](one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.

@@ -17,6 +17,24 @@ import (
 // pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
 // ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
 func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
+	if damaged, lacked := s.unread(ctx, height); damaged < s.witnesses || !lacked {
+		return nil, failure
+	}
+	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
+	return []*ledgerv1.Block{store.Hole(height)}, nil
+}
+
+// Lacked reports whether so many peers lack a block, or have it damaged, that the rest can never supply it.
+func (n *Node) Lacked(ctx context.Context, height uint64) (lacked bool) {
+	err := n.persist(ctx, "ask for an old block", func(s *session) error {
+		_, lacked = s.unread(ctx, height)
+		return nil
+	})
+	return lacked && err == nil
+}
+
+// unread counts the peers that have a block damaged, and says what Lacked does.
+func (s *session) unread(ctx context.Context, height uint64) (damaged int, lacked bool) {
 	enough := max(s.witnesses, len(s.links)-s.witnesses+1)
 	answers, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (unread, err error) {
 		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
@@ -25,7 +43,7 @@ func (s *session) pastDamage(ctx context.Context, height uint64, failure error) 
 		}
 		return nil, err
 	})
-	damaged, lacking := 0, 0
+	lacking := 0
 	for _, unread := range answers {
 		if unread != nil {
 			lacking++
@@ -37,11 +55,7 @@ func (s *session) pastDamage(ctx context.Context, height uint64, failure error) 
 	if s.set.Holds(light.Self) {
 		lacking++
 	}
-	if damaged < s.witnesses || lacking < s.set.Quorum() {
-		return nil, failure
-	}
-	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
-	return []*ledgerv1.Block{store.Hole(height)}, nil
+	return damaged, lacking >= s.set.Quorum()
 }
 
 func isBare(record *ledgerv1.Block) bool { return len(record.GetAttestation()) == 0 }

@@ -26,11 +26,24 @@ type Copied struct {
 	Height     uint64    `json:"height"`
 	Time       time.Time `json:"time"`
 	StateBytes int       `json:"state_bytes"`
+	// Lost has the first and the last of each run of blocks that the ledger itself has lost.
+	Lost [][2]uint64 `json:"lost,omitempty"`
+
+	generation generation.Generation
+}
+
+// Archived is what a ledger's archive has of the blocks that a store lacks.
+type Archived interface {
+	// Found returns some from first on, if it can.
+	Found(ctx context.Context, first, last uint64) []*ledgerv1.Block
+	// Lacks is false if the archive has the block, or does not answer.
+	Lacks(ctx context.Context, height uint64) bool
+	Close()
 }
 
 // Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
-// It then reads all of it again. fill may add old blocks from elsewhere, before the nodes are asked for the rest.
-func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *Copied, err error) {
+// It then reads all of it again. Old blocks come from the archive first, since the nodes may have let go of them.
+func Backup(ctx context.Context, cfg Config, open func(*store.Store) Archived) (copied *Copied, err error) {
 	if cfg.generation, err = generation.Read(cfg.Disk, cfg.stateDir()); err != nil {
 		return nil, err
 	}
@@ -44,8 +57,9 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		if err := copier.CheckTip(ctx); err != nil {
 			return err
 		}
-		fill(blocks)
-		if err := copier.Backfill(ctx); err != nil {
+		archived := open(blocks)
+		defer archived.Close()
+		if err := (copying{blocks, copier, archived}).fill(ctx); err != nil {
 			return err
 		}
 		return copier.CheckSeams(ctx)
@@ -53,9 +67,13 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		return nil, err
 	}
 	err = withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) (err error) {
-		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
+		archived := open(blocks)
+		defer archived.Close()
+		if copied, err = (copying{blocks, copier, archived}).check(ctx); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
+		// A machine that has only a node's kit knows of no generation.
+		cfg.generation = generation.Latest(cfg.generation, copied.generation)
 		return checkBase(&cfg, blocks)
 	})
 	if err == nil && !cfg.generation.IsZero() {
@@ -67,7 +85,7 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 // checkBase refuses a copy that has another block than the generation's base, or than its first.
 func checkBase(cfg *Config, blocks *store.Store) error {
 	for _, height := range []uint64{cfg.generation.Height, cfg.generation.Height + 1} {
-		block, _ := blocks.Block(height) // checkCopy finds one that is damaged.
+		block, _ := blocks.Block(height) // The check finds one that is damaged.
 		if err := cfg.generation.Check(cfg.Network, cfg.Ledger, block); err != nil {
 			return fmt.Errorf("its %w", err)
 		}
@@ -100,25 +118,72 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 	return use(blocks, copier)
 }
 
-// checkCopy verifies each block's attestation and its link to the one before, and the checksums of the whole state.
-func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (*Copied, error) {
+// copying is a backup and its sources.
+type copying struct {
+	blocks   *store.Store
+	copier   *catchup.Node
+	archived Archived
+}
+
+// isLost reports whether the ledger itself has lost a block. Only then may a backup go without it.
+func (c copying) isLost(ctx context.Context, height uint64) bool {
+	return c.archived.Lacks(ctx, height) && c.copier.Lacked(ctx, height)
+}
+
+// fill closes the gaps that Level has left.
+func (c copying) fill(ctx context.Context) error {
+	for first, last, found := c.blocks.Gap(); found; first, last, found = c.blocks.Gap() {
+		records := c.archived.Found(ctx, first, last)
+		if len(records) == 0 && c.isLost(ctx, first) {
+			records = append(records, store.Hole(first))
+		}
+		if len(records) == 0 || c.blocks.Backfill(records) != nil {
+			break
+		}
+	}
+	return c.copier.Backfill(ctx)
+}
+
+// verify checks a block's attestation and its link to the one before, as far as the ledger has not lost what that
+// takes: the attestation, the rotation to its signers, or the block before.
+func (c copying) verify(previous, block *ledgerv1.Block) error {
+	if len(block.GetAttestation()) > 0 {
+		if err := c.copier.Verify(block); err != nil && !errors.Is(err, store.ErrCorrupt) {
+			return err
+		}
+	}
+	if previous.GetHeight()+1 != block.GetHeight() {
+		return nil
+	}
+	return catchup.Follows(previous, block)
+}
+
+// check verifies each block, and the checksums of the whole state.
+func (c copying) check(ctx context.Context) (*Copied, error) {
+	blocks, copied := c.blocks, new(Copied)
 	var last *ledgerv1.Block
 	for height := uint64(1); height <= blocks.Attested(); height++ {
 		block, err := blocks.Block(height)
-		if err == nil {
-			err = cmp.Or(ctx.Err(), copier.Verify(block), catchup.Follows(last, block))
+		if errors.Is(err, store.ErrCorrupt) && c.isLost(ctx, height) {
+			if last.GetHeight()+1 == height {
+				copied.Lost = append(copied.Lost, [2]uint64{height})
+			}
+			copied.Lost[len(copied.Lost)-1][1] = height
+			continue
+		} else if err == nil {
+			err = cmp.Or(ctx.Err(), c.verify(last, block))
 		}
 		if err != nil {
 			return nil, err
 		}
-		last = block
+		last, copied.generation = block, generation.Latest(copied.generation, generation.BegunBy(block))
 	}
 	state, err := blocks.Export(blocks.Height())
 	if err != nil {
 		return nil, err
 	}
 	defer state.Release()
-	copied := &Copied{Height: last.GetHeight(), Time: time.UnixMilli(last.GetTimeUnixMs()).UTC()}
+	copied.Height, copied.Time = last.GetHeight(), time.UnixMilli(last.GetTimeUnixMs()).UTC()
 	for from, more := []byte(nil), true; more; more = from != nil {
 		var chunk []byte
 		if chunk, from, err = state.Chunk(from, checkedChunkBytes); cmp.Or(err, ctx.Err()) != nil {

@@ -133,6 +133,18 @@ func (g Generation) Statement(network, ledger string) []byte {
 	}.Statement()
 }
 
+// BegunBy returns the generation whose first block this is, or zero.
+func BegunBy(block *ledgerv1.Block) Generation {
+	statements := block.GetStatements()
+	at := slices.IndexFunc(statements, Topic.Matches)
+	if at < 0 {
+		return Generation{}
+	}
+	claim, _ := route.DecodeClaim(Topic, statements[at]) // It then has no value.
+	g, _ := Parse(string(claim.Value))                   // It is then zero.
+	return g
+}
+
 // Check refuses a block in the place of the base, or of the first, that is not that block. So a chain in which every
 // block passes is the generation's own, once it has reached the base.
 func (g Generation) Check(network, ledger string, block *ledgerv1.Block) error {

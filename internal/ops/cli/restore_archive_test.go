@@ -29,11 +29,8 @@ func copyWithGap(o *testnet.Operator, from, to string, last uint64) {
 	o.Must(errors.Join(young.Backfill(records), young.Close(), whole.Close()))
 }
 
-// Promise 1: the latest data lacks two spans, and the archive has lost the first of them.
-func TestRestoreTakesAGapAsArchivedOnlyIfAllOfItIs(t *testing.T) {
-	t.Parallel()
-	o, archive, young := testnet.New(t), t.TempDir(), t.TempDir()
-	defer o.LogOnFailure()
+// archiveTwoSpans runs port until its archive has blocks 1 to 128. It returns a search of the archive's files.
+func archiveTwoSpans(o *testnet.Operator, archive string) (objects func(pattern string) []string) {
 	o.OK("init", "--engine", "comet", "--relays", "1", "--block-ms", "30")
 	text, err := os.ReadFile(o.Layout.File)
 	o.Must(err)
@@ -41,13 +38,22 @@ func TestRestoreTakesAGapAsArchivedOnlyIfAllOfItIs(t *testing.T) {
 	edited = strings.ReplaceAll(edited, "empty_blocks = false", "empty_blocks = true")
 	o.Must(os.WriteFile(o.Layout.File, []byte(edited), 0o600))
 	o.Start()
-	objects := func(pattern string) []string {
+	objects = func(pattern string) []string {
 		paths, _ := filepath.Glob(filepath.Join(archive, "port", "*", pattern))
 		return paths
 	}
 	for len(objects("000000000065.*.manifest")) == 0 {
 		o.Eventually("status", "port")
 	}
+	return objects
+}
+
+// Promise 1: the latest data lacks two spans, and the archive has lost the first of them.
+func TestRestoreTakesAGapAsArchivedOnlyIfAllOfItIs(t *testing.T) {
+	t.Parallel()
+	o, archive, young := testnet.New(t), t.TempDir(), t.TempDir()
+	defer o.LogOnFailure()
+	objects := archiveTwoSpans(o, archive)
 	whole, _ := loseAllData(t, o)
 	copyWithGap(o, whole, young, 128)
 

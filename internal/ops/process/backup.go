@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -40,7 +41,7 @@ func Backup(
 	if err := checkBackupDir(cfg, local); err != nil {
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}
-	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) { fillFromArchive(ctx, p, blocks) })
+	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) comet.Archived { return openArchived(p, blocks) })
 	if err == nil {
 		err = backUpSightings(ctx, p, dir)
 	}
@@ -67,12 +68,20 @@ func checkBackupDir(cfg comet.Config, local []*process) error {
 	return err
 }
 
-// fillFromArchive adds the old blocks that the archive has, since the nodes may have let go of them. It leaves the rest
-// to the nodes, as it does all of them if it cannot read the archive.
-func fillFromArchive(ctx context.Context, p *process, blocks *store.Store) {
+// noArchive is a comet.Archived that gives nothing. It is true if the ledger has none, and so none has what it lacks.
+type noArchive bool
+
+func (noArchive) Found(context.Context, uint64, uint64) []*ledgerv1.Block { return nil }
+
+func (none noArchive) Lacks(context.Context, uint64) bool { return bool(none) }
+
+func (noArchive) Close() {}
+
+// openArchived leaves every block to the nodes if it cannot read the archive.
+func openArchived(p *process, blocks *store.Store) comet.Archived {
 	config, err := historyOf(p)
 	if err == nil && config.Archive == nil {
-		return
+		return noArchive(true)
 	}
 	var past *history.History
 	if config.IndexDir, config.NotesDir, config.Siblings = "", "", nil; err == nil {
@@ -80,12 +89,7 @@ func fillFromArchive(ctx context.Context, p *process, blocks *store.Store) {
 	}
 	if err != nil {
 		slog.Warn("cannot read the archive, so the nodes must have every block", "error", err)
-		return
+		return noArchive(false)
 	}
-	defer past.Close()
-	for first, last, found := blocks.Gap(); found; first, last, found = blocks.Gap() {
-		if records := past.Found(ctx, first, last); len(records) == 0 || blocks.Backfill(records) != nil {
-			return
-		}
-	}
+	return past
 }

@@ -145,13 +145,18 @@ func (s *Stored) Block(ctx context.Context, height uint64) (*ledgerv1.Block, err
 	return s.past.Block(ctx, height)
 }
 
-// Since returns the first block from a time on, or else the one after Height.
+// Since returns the first block that may be from a time on, or else the one after Height. A lost block is known to be
+// earlier if the next sound one is.
 func (s *Stored) Since(ctx context.Context, timeMs int64) (height uint64, failure error) {
 	if timeMs == 0 {
 		return 1, nil
 	}
 	before := sort.Search(int(s.Height), func(i int) bool {
-		block, err := s.Block(ctx, uint64(i)+1)
+		height := uint64(i) + 1
+		block, err := s.Block(ctx, height)
+		for ; height < s.Height && (errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrDamaged)); height++ {
+			block, err = s.Block(ctx, height+1)
+		}
 		failure = errors.Join(failure, err)
 		return err != nil || block.GetTimeUnixMs() >= timeMs
 	})
