@@ -39,7 +39,7 @@ Run it on the machine of one of the ledger's nodes. The copy is not encrypted.
 			fmt.Fprintf(w, "%s has %s up to block %d, of %s. Checked every block, and %d bytes of state.\n", args[1],
 				ledger.Name, copied.Height, copied.Time.Format(timeToMillisecond), copied.StateBytes)
 			for _, lost := range copied.Lost {
-				fmt.Fprintf(w, "It lacks blocks %d to %d, which the nodes and the archive have lost.\n", lost[0], lost[1])
+				fmt.Fprintf(w, "It lacks blocks %d to %d, which the ledger has lost.\n", lost[0], lost[1])
 			}
 		})
 	})
