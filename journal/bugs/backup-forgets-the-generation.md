@@ -1,9 +1,9 @@
-# A backup on a machine with only a kit was refused when needed
+# A backup that was made with a kit alone had no generation
 
-An independent tester, a model, backed up a ledger that had been restored once, on a machine that had a node's kit and ran no node. The command reported success, and `restore` later refused the copy as older than the archive.
+A tester, a model, backed up a restored ledger on a machine that ran no node. The command reported a checked copy, which `restore` later refused as older than the archive.
 
-**Cause.** The backup took its generation from the machine's state, which kits leave out.
+**Cause.** The backup took its generation from the machine's state, which a kit leaves out.
 
-**Fix.** A generation's first block names it. The check reads every block, and so finds the latest.
+**Fix.** It also takes the last that its blocks state, since it reads them all anyway.
 
-**Test.** `TestALedgerThatHasLostBlocksIsBackedUpAndRead`.
+**Test.** `TestABackupThatIsMadeWithAKitNamesItsGeneration`.

@@ -28,8 +28,10 @@ type Copied struct {
 	StateBytes int       `json:"state_bytes"`
 	// Lost has the first and the last of each run of blocks that the ledger itself has lost.
 	Lost [][2]uint64 `json:"lost,omitempty"`
-
-	generation generation.Generation
+	// Registry is that of its last block.
+	Registry *registry.Registry `json:"-"`
+	// stated is the last generation that its blocks state.
+	stated generation.Generation
 }
 
 // Archived is what a ledger's archive has of the blocks that a store lacks.
@@ -72,9 +74,11 @@ func Backup(ctx context.Context, cfg Config, open func(*store.Store) Archived) (
 		if copied, err = (copying{blocks, copier, archived}).check(ctx); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
-		// A machine that has only a node's kit knows of no generation.
-		cfg.generation = generation.Latest(cfg.generation, copied.generation)
-		return checkBase(&cfg, blocks)
+		// A machine that has only a node's kit knows no generation.
+		cfg.generation = generation.Latest(cfg.generation, copied.stated)
+		return errors.Join(checkBase(&cfg, blocks), blocks.View(func(state kv.Reader) {
+			copied.Registry = newExecutor(&cfg).broker.View(state).Registry()
+		}))
 	})
 	if err == nil && !cfg.generation.IsZero() {
 		err = generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)
@@ -162,6 +166,7 @@ func (c copying) verify(previous, block *ledgerv1.Block) error {
 func (c copying) check(ctx context.Context) (*Copied, error) {
 	blocks, copied := c.blocks, new(Copied)
 	var last *ledgerv1.Block
+	var stated generation.Generation
 	for height := uint64(1); height <= blocks.Attested(); height++ {
 		block, err := blocks.Block(height)
 		if errors.Is(err, store.ErrCorrupt) && c.isLost(ctx, height) {
@@ -176,14 +181,14 @@ func (c copying) check(ctx context.Context) (*Copied, error) {
 		if err != nil {
 			return nil, err
 		}
-		last, copied.generation = block, generation.Latest(copied.generation, generation.BegunBy(block))
+		last, stated = block, cmp.Or(generation.StatedIn(block), stated)
 	}
 	state, err := blocks.Export(blocks.Height())
 	if err != nil {
 		return nil, err
 	}
 	defer state.Release()
-	copied.Height, copied.Time = last.GetHeight(), time.UnixMilli(last.GetTimeUnixMs()).UTC()
+	copied.Height, copied.Time, copied.stated = last.GetHeight(), time.UnixMilli(last.GetTimeUnixMs()).UTC(), stated
 	for from, more := []byte(nil), true; more; more = from != nil {
 		var chunk []byte
 		if chunk, from, err = state.Chunk(from, checkedChunkBytes); cmp.Or(err, ctx.Err()) != nil {

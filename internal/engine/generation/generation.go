@@ -133,15 +133,12 @@ func (g Generation) Statement(network, ledger string) []byte {
 	}.Statement()
 }
 
-// BegunBy returns the generation whose first block this is, or zero.
-func BegunBy(block *ledgerv1.Block) Generation {
-	statements := block.GetStatements()
-	at := slices.IndexFunc(statements, Topic.Matches)
-	if at < 0 {
-		return Generation{}
+// StatedIn returns the generation that a proved block begins, or zero.
+func StatedIn(block *ledgerv1.Block) (g Generation) {
+	if at := slices.IndexFunc(block.GetStatements(), Topic.Matches); at >= 0 {
+		claim, _ := route.DecodeClaim(Topic, block.GetStatements()[at]) // It then names none.
+		g, _ = Parse(string(claim.Value))
 	}
-	claim, _ := route.DecodeClaim(Topic, statements[at]) // It then has no value.
-	g, _ := Parse(string(claim.Value))                   // It is then zero.
 	return g
 }
 

@@ -43,6 +43,7 @@ func Backup(
 	}
 	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) comet.Archived { return openArchived(p, blocks) })
 	if err == nil {
+		p.learnMembers(copied.Registry)
 		err = backUpSightings(ctx, p, dir)
 	}
 	return copied, hint.Next(err, "the backup is not complete; see that `ferry doctor` finds the ledger sound, and "+
