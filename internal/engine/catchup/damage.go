@@ -17,33 +17,33 @@ import (
 // pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
 // ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
 func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
-	if damaged, lacked := s.unread(ctx, height); damaged < s.witnesses || !lacked {
+	if !s.isDamaged(ctx, height, false) {
 		return nil, failure
 	}
 	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
 	return []*ledgerv1.Block{store.Hole(height)}, nil
 }
 
-// Lacked reports whether so many peers lack a block, or have it damaged, that the rest can never supply it.
-func (n *Node) Lacked(ctx context.Context, height uint64) (lacked bool) {
+// IsLost reports whether the ledger has lost a block, by the word of nodes that have looked in their own archive.
+func (n *Node) IsLost(ctx context.Context, height uint64) (lost bool) {
 	err := n.persist(ctx, "ask for an old block", func(s *session) error {
-		_, lacked = s.unread(ctx, height)
+		lost = s.isDamaged(ctx, height, true)
 		return nil
 	})
-	return lacked && err == nil
+	return lost && err == nil
 }
 
-// unread counts the peers that have a block damaged, and says what Lacked does.
-func (s *session) unread(ctx context.Context, height uint64) (damaged int, lacked bool) {
+func (s *session) isDamaged(ctx context.Context, height uint64, anywhere bool) bool {
+	request := &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true, Anywhere: anywhere}
 	enough := max(s.witnesses, len(s.links)-s.witnesses+1)
 	answers, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (unread, err error) {
-		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
+		_, err = peer.ReadHistory(ctx, request)
 		if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
 			return err, nil
 		}
 		return nil, err
 	})
-	lacking := 0
+	damaged, lacking := 0, 0
 	for _, unread := range answers {
 		if unread != nil {
 			lacking++
@@ -55,7 +55,7 @@ func (s *session) unread(ctx context.Context, height uint64) (damaged int, lacke
 	if s.set.Holds(light.Self) {
 		lacking++
 	}
-	return damaged, lacking >= s.set.Quorum()
+	return damaged >= s.witnesses && lacking >= s.set.Quorum()
 }
 
 func isBare(record *ledgerv1.Block) bool { return len(record.GetAttestation()) == 0 }

@@ -18,6 +18,7 @@ const historyDomain = "ferry/history/v1"
 
 // Past is the node's history.History.
 type Past interface {
+	Block(ctx context.Context, height uint64) (*ledgerv1.Block, error)
 	Leaf(ctx context.Context, height uint64) (route.Hash, error)
 	Proved(ctx context.Context, first, last uint64) []*ledgerv1.Block
 	ExpectHole(height uint64) error

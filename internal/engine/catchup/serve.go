@@ -119,7 +119,7 @@ func (s service) ReadChanges(
 }
 
 func (s service) ReadHistory(
-	_ context.Context, request *catchupv1.ReadHistoryRequest,
+	ctx context.Context, request *catchupv1.ReadHistoryRequest,
 ) (*catchupv1.ReadHistoryResponse, error) {
 	first, last := request.GetFirst(), request.GetLast()
 	if first == 0 || last < first || last-first >= batchBlocks {
@@ -131,6 +131,15 @@ func (s service) ReadHistory(
 		return nil, coded(fmt.Errorf("read block %d: %w", first, store.ErrNoBlock))
 	}
 	response := new(catchupv1.ReadHistoryResponse)
+	if request.GetAnywhere() && s.config.Past != nil {
+		_, err := s.config.Past.Block(ctx, first)
+		if errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrDamaged) {
+			return nil, connect.Errorf(connect.CodeDataLoss, "%v", err)
+		} else if err != nil {
+			return nil, coded(err)
+		}
+		return response, nil
+	}
 	if root, err := s.RootAt(first); err == nil {
 		response.Root = root.Encode()
 	} else if !errors.Is(err, history.ErrProofLost) {

@@ -34,18 +34,12 @@ type Copied struct {
 	stated generation.Generation
 }
 
-// Archived is what a ledger's archive has of the blocks that a store lacks.
-type Archived interface {
-	// Found returns some from first on, if it can.
-	Found(ctx context.Context, first, last uint64) []*ledgerv1.Block
-	// Lacks is false if the archive has the block, or does not answer.
-	Lacks(ctx context.Context, height uint64) bool
-	Close()
-}
+// A Fill adds old blocks from elsewhere to a store. It goes on past one that it lacks if isLost says so.
+type Fill func(blocks *store.Store, isLost func(height uint64) bool)
 
 // Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
-// It then reads all of it again. Old blocks come from the archive first, since the nodes may have let go of them.
-func Backup(ctx context.Context, cfg Config, open func(*store.Store) Archived) (copied *Copied, err error) {
+// It then reads all of it again. fill comes before the nodes are asked for old blocks.
+func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err error) {
 	if cfg.generation, err = generation.Read(cfg.Disk, cfg.stateDir()); err != nil {
 		return nil, err
 	}
@@ -59,9 +53,8 @@ func Backup(ctx context.Context, cfg Config, open func(*store.Store) Archived) (
 		if err := copier.CheckTip(ctx); err != nil {
 			return err
 		}
-		archived := open(blocks)
-		defer archived.Close()
-		if err := (copying{blocks, copier, archived}).fill(ctx); err != nil {
+		fill(blocks, func(height uint64) bool { return copier.IsLost(ctx, height) })
+		if err := copier.Backfill(ctx); err != nil {
 			return err
 		}
 		return copier.CheckSeams(ctx)
@@ -69,9 +62,7 @@ func Backup(ctx context.Context, cfg Config, open func(*store.Store) Archived) (
 		return nil, err
 	}
 	err = withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) (err error) {
-		archived := open(blocks)
-		defer archived.Close()
-		if copied, err = (copying{blocks, copier, archived}).check(ctx); err != nil {
+		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
 		// A machine that has only a node's kit knows no generation.
@@ -122,37 +113,11 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 	return use(blocks, copier)
 }
 
-// copying is a backup and its sources.
-type copying struct {
-	blocks   *store.Store
-	copier   *catchup.Node
-	archived Archived
-}
-
-// isLost reports whether the ledger itself has lost a block. Only then may a backup go without it.
-func (c copying) isLost(ctx context.Context, height uint64) bool {
-	return c.archived.Lacks(ctx, height) && c.copier.Lacked(ctx, height)
-}
-
-// fill closes the gaps that Level has left.
-func (c copying) fill(ctx context.Context) error {
-	for first, last, found := c.blocks.Gap(); found; first, last, found = c.blocks.Gap() {
-		records := c.archived.Found(ctx, first, last)
-		if len(records) == 0 && c.isLost(ctx, first) {
-			records = append(records, store.Hole(first))
-		}
-		if len(records) == 0 || c.blocks.Backfill(records) != nil {
-			break
-		}
-	}
-	return c.copier.Backfill(ctx)
-}
-
-// verify checks a block's attestation and its link to the one before, as far as the ledger has not lost what that
+// checkBlock checks a block's attestation and its link to the one before, as far as the ledger has not lost what that
 // takes: the attestation, the rotation to its signers, or the block before.
-func (c copying) verify(previous, block *ledgerv1.Block) error {
+func checkBlock(copier *catchup.Node, previous, block *ledgerv1.Block) error {
 	if len(block.GetAttestation()) > 0 {
-		if err := c.copier.Verify(block); err != nil && !errors.Is(err, store.ErrCorrupt) {
+		if err := copier.Verify(block); err != nil && !errors.Is(err, store.ErrCorrupt) {
 			return err
 		}
 	}
@@ -162,21 +127,21 @@ func (c copying) verify(previous, block *ledgerv1.Block) error {
 	return catchup.Follows(previous, block)
 }
 
-// check verifies each block, and the checksums of the whole state.
-func (c copying) check(ctx context.Context) (*Copied, error) {
-	blocks, copied := c.blocks, new(Copied)
+// checkCopy verifies each block that the ledger has not lost, and the checksums of the whole state.
+func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (*Copied, error) {
+	copied := new(Copied)
 	var last *ledgerv1.Block
 	var stated generation.Generation
 	for height := uint64(1); height <= blocks.Attested(); height++ {
 		block, err := blocks.Block(height)
-		if errors.Is(err, store.ErrCorrupt) && c.isLost(ctx, height) {
+		if errors.Is(err, store.ErrCorrupt) && copier.IsLost(ctx, height) {
 			if last.GetHeight()+1 == height {
 				copied.Lost = append(copied.Lost, [2]uint64{height})
 			}
 			copied.Lost[len(copied.Lost)-1][1] = height
 			continue
 		} else if err == nil {
-			err = cmp.Or(ctx.Err(), c.verify(last, block))
+			err = cmp.Or(ctx.Err(), checkBlock(copier, last, block))
 		}
 		if err != nil {
 			return nil, err

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -41,7 +40,9 @@ func Backup(
 	if err := checkBackupDir(cfg, local); err != nil {
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}
-	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) comet.Archived { return openArchived(p, blocks) })
+	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store, isLost func(uint64) bool) {
+		fillFromArchive(ctx, p, blocks, isLost)
+	})
 	if err == nil {
 		p.learnMembers(copied.Registry)
 		err = backUpSightings(ctx, p, dir)
@@ -69,20 +70,12 @@ func checkBackupDir(cfg comet.Config, local []*process) error {
 	return err
 }
 
-// noArchive is a comet.Archived that gives nothing. It is true if the ledger has none, and so none has what it lacks.
-type noArchive bool
-
-func (noArchive) Found(context.Context, uint64, uint64) []*ledgerv1.Block { return nil }
-
-func (none noArchive) Lacks(context.Context, uint64) bool { return bool(none) }
-
-func (noArchive) Close() {}
-
-// openArchived leaves every block to the nodes if it cannot read the archive.
-func openArchived(p *process, blocks *store.Store) comet.Archived {
+// fillFromArchive adds the old blocks that the archive has, since the nodes may have let go of them. It leaves the rest
+// to the nodes, as it does all of them if it cannot read the archive.
+func fillFromArchive(ctx context.Context, p *process, blocks *store.Store, isLost func(height uint64) bool) {
 	config, err := historyOf(p)
 	if err == nil && config.Archive == nil {
-		return noArchive(true)
+		return
 	}
 	var past *history.History
 	if config.IndexDir, config.NotesDir, config.Siblings = "", "", nil; err == nil {
@@ -90,7 +83,16 @@ func openArchived(p *process, blocks *store.Store) comet.Archived {
 	}
 	if err != nil {
 		slog.Warn("cannot read the archive, so the nodes must have every block", "error", err)
-		return noArchive(false)
+		return
 	}
-	return past
+	defer past.Close()
+	for first, last, found := blocks.Gap(); found; first, last, found = blocks.Gap() {
+		records := past.Found(ctx, first, last)
+		if len(records) == 0 && isLost(first) {
+			records = append(records, store.Hole(first))
+		}
+		if len(records) == 0 || blocks.Backfill(records) != nil {
+			return
+		}
+	}
 }

@@ -463,7 +463,9 @@ type ReadHistoryRequest struct {
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Only the digest, and of exactly those heights. Records may end before the last.
-	DigestOnly    bool `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	DigestOnly bool `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	// Only whether the first block exists. It fails with DATA_LOSS if the node's siblings and its archive lack it too.
+	Anywhere      bool `protobuf:"varint,4,opt,name=anywhere,proto3" json:"anywhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *ReadHistoryRequest) GetLast() uint64 {
 func (x *ReadHistoryRequest) GetDigestOnly() bool {
 	if x != nil {
 		return x.DigestOnly
+	}
+	return false
+}
+
+func (x *ReadHistoryRequest) GetAnywhere() bool {
+	if x != nil {
+		return x.Anywhere
 	}
 	return false
 }
@@ -815,12 +824,13 @@ const file_ferry_catchup_v1_catchup_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\"P\n" +
 	"\x06Change\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.ferry.ledger.v1.BlockR\x06record\x12\x16\n" +
-	"\x06writes\x18\x02 \x01(\fR\x06writes\"_\n" +
+	"\x06writes\x18\x02 \x01(\fR\x06writes\"{\n" +
 	"\x12ReadHistoryRequest\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1f\n" +
 	"\vdigest_only\x18\x03 \x01(\bR\n" +
-	"digestOnly\"s\n" +
+	"digestOnly\x12\x1a\n" +
+	"\banywhere\x18\x04 \x01(\bR\banywhere\"s\n" +
 	"\x13ReadHistoryResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.ferry.ledger.v1.BlockR\arecords\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x16\n" +
