@@ -190,6 +190,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
 - [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
+- [early-record-shows-the-archive](early-record-shows-the-archive.md): A record of an early release showed anyone the archive's address.
 - [early-streams-cut-a-gateway-off](early-streams-cut-a-gateway-off.md): Idle streams of early offers cut their gateway off.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
@@ -210,6 +211,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
+- [failed-rotation-leaves-its-keys](failed-rotation-leaves-its-keys.md): A rotation that was never sent left its new keys.
 - [failed-sign-passes-for-a-signed-settlement](failed-sign-passes-for-a-signed-settlement.md): After a `settlement sign` that failed, `restore` said that one was signed.
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
@@ -245,6 +247,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [founders-kit-starts-the-ledger-afresh](founders-kit-starts-the-ledger-afresh.md): A sole founder's kit started its ledger afresh.
 - [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
@@ -277,6 +280,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [history-is-served-with-a-former-root](history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
 - [hole-fails-later-listings](hole-fails-later-listings.md): A hole failed listings that began long after it.
 - [hole-replaces-a-sound-block](hole-replaces-a-sound-block.md): A hole took the place of a sound block.
+- [honest-newcomer-is-frozen-by-stale-terms](honest-newcomer-is-frozen-by-stale-terms.md): An edit of `terms` had an honest newcomer frozen.
 - [hung-archive-blocks-start](hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
@@ -335,6 +339,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
 - [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
+- [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
@@ -412,6 +417,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-an-order](new-disks-forget-an-order.md): A member that replaced its disks forgot another ledger's order.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
+- [new-network-file-lacks-the-new-gateway](new-network-file-lacks-the-new-gateway.md): The "new network file" lacked the new gateway.
 - [new-network-repeats-webhook-ids](new-network-repeats-webhook-ids.md): A new network repeated a pilot's webhook IDs.
 - [new-node-key-and-no-index-lose-history](new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
 - [new-proofs-need-old-objects](new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
@@ -427,6 +433,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [nodes-can-open-the-admins-signer](nodes-can-open-the-admins-signer.md): Nodes could open the admins' signer.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
@@ -559,7 +566,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rebuilt-node-cannot-return-to-its-bucket](rebuilt-node-cannot-return-to-its-bucket.md): A node from its kit never signed once off-site blocks were back.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
-- [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals do not cover whoever has a member's record key.
+- [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals did not cover whoever had a member's record key.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [reentered-key-jams-its-pair](reentered-key-jams-its-pair.md): A row that was entered again jammed its pair, or lost its follow-up payment.
@@ -595,6 +602,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-token-create-destroys-the-secret](repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` seated a retired key.
 - [replaced-admin-key-starts-the-ledger-afresh](replaced-admin-key-starts-the-ledger-afresh.md): A replaced admin key could start an emptied ledger afresh.
+- [replaced-node-is-a-false-witness](replaced-node-is-a-false-witness.md): A replaced node answered as a witness, and took the front from its successor.
 - [replaced-nodes-forget-a-rewritten-span](replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replaced-nodes-lose-what-the-archive-lost](replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
@@ -738,6 +746,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-signs-the-survivors-outcome](settlement-signs-the-survivors-outcome.md): A settlement signed an outcome that the survivor had made up.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
+- [several-signers-lock-a-token](several-signers-lock-a-token.md): Several signers could lock a token together.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
@@ -864,6 +873,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unvouched-vote-ends-the-workers-stream](unvouched-vote-ends-the-workers-stream.md): A vote that the store could not vouch for ended its worker's stream.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [upgrade-counts-spares-as-validators](upgrade-counts-spares-as-validators.md): `admin upgrade --without` counted spares as validators.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
@@ -874,6 +884,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [varying-round-trips-keep-runs-short](varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
 - [verify-accepts-an-abandoned-history](verify-accepts-an-abandoned-history.md): With a flag, `verify` accepted a proof from an abandoned history.
 - [verify-confirms-forged-time](verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
+- [verify-passes-over-its-settlement-file](verify-passes-over-its-settlement-file.md): `verify --settlement` passed with a file that did not exist.
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
