@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,9 +17,9 @@ import (
 // H10, H13: a backup has all that its ledger has, and is as good as a node's data.
 func TestALedgerThatHasLostBlocksIsBackedUpAndRead(t *testing.T) {
 	t.Parallel()
-	o, young, backup := testnet.New(t), t.TempDir(), t.TempDir()
+	o, archive, young, backup := testnet.New(t), t.TempDir(), t.TempDir(), t.TempDir()
 	defer o.LogOnFailure()
-	objects := archiveTwoSpans(o, t.TempDir())
+	objects := archiveTwoSpans(o, archive)
 	since := time.Now().UTC().Format(time.RFC3339Nano)
 	whole, _ := loseAllData(t, o)
 	copyWithGap(o, whole, young, 128)
@@ -27,6 +29,12 @@ func TestALedgerThatHasLostBlocksIsBackedUpAndRead(t *testing.T) {
 	}
 	o.Start()
 	o.Eventually("call port/echo customs/echo --key after", "executed")
+
+	// A machine whose file names another archive must take nothing for lost.
+	text, err := os.ReadFile(o.Layout.File)
+	other := filepath.Join(t.TempDir(), "network.toml")
+	o.Must(errors.Join(err, os.WriteFile(other, bytes.ReplaceAll(text, []byte(archive), []byte(t.TempDir())), 0o600)))
+	o.Expect("backup port --wait 3s --network "+other+" "+t.TempDir(), 1, "not complete")
 
 	// A machine that has only a kit knows of no generation.
 	state := o.Layout.NodeState("port.node0")
