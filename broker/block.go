@@ -166,6 +166,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptPace()
 	block.readClock()
 	block.noteDoubt(lastRules)
+	block.noteMarksBegin(lastRules)
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()

@@ -139,17 +139,17 @@ func loseTwoLegs(f *dealing, arrives bool) error {
 	f.settle(slow, other.Name)
 	f.settle(quick, other.Name)
 	f.settle(quick, committed.Name)
+	for _, gone := range []*brokertest.Ledger{committed, other} {
+		f.settle(f.source, gone.Name, agreed(1, 1, contract.Cancelled))
+	}
 	f.wait(2 * time.Minute)
-	f.rounds(3, slow, quick)
+	f.rounds(5, f.source, slow, quick)
 	want := "undone"
 	if arrives {
 		slow.Receive(committed)
 		want = "done"
 	}
 	f.settle(slow, committed.Name)
-	for _, gone := range []*brokertest.Ledger{committed, other} {
-		f.settle(f.source, gone.Name, agreed(1, 1, contract.Cancelled))
-	}
 	f.wait(10 * time.Minute)
 	f.rounds(6, f.source, slow, quick)
 	f.tidy(slow, quick)
@@ -164,7 +164,7 @@ func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
 		f.equal(loseTwoLegs(under(broker.NewestRules), true), nil)
 		f.equal(loseTwoLegs(under(broker.NewestRules), false), nil)
 		f.equal(loseTwoLegs(under(registry.MendedRules), false), nil)
-		if loseTwoLegs(under(registry.MendedRules), true) == nil && quick < registry.GuardedRules {
+		if loseTwoLegs(under(registry.MendedRules), true) == nil {
 			t.Error("under rules 6 the deal is not split, so the test misses the fault")
 		}
 	})
@@ -207,7 +207,14 @@ func TestR29TwoSettlementsByGuessPartNoSurvivors(t *testing.T) {
 
 // The slow leg has heard nothing of the others' ends, and the source has forgotten the deal when it asks.
 func TestR29ALegThatHasLostTwoFollowsASourceThatHasRolledBack(t *testing.T) {
-	f := dealUnder(t, broker.NewestRules, 4)
+	for _, rules := range []uint32{registry.GuardedRules - 1, broker.NewestRules} {
+		t.Run(fmt.Sprint("rolled back under rules ", rules), func(t *testing.T) {
+			followARolledBackSource(dealUnder(t, rules, 4), rules < broker.NewestRules)
+		})
+	}
+}
+
+func followARolledBackSource(f *dealing, upgrades bool) {
 	slow, first, second, lost := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
 	f.rounds(3, f.all...)
 	for _, l := range []*brokertest.Ledger{slow, first, second} {
@@ -223,6 +230,11 @@ func TestR29ALegThatHasLostTwoFollowsASourceThatHasRolledBack(t *testing.T) {
 	first.Receive(second)
 	f.rounds(4, f.source, first, second)
 	f.equal([]string{endAt(f.source), endAt(slow)}, []string{"undone", ""})
+	if upgrades {
+		f.upgrade(f.source)
+		f.upgrade(slow)
+		f.rounds(4, f.source, slow)
+	}
 	f.settle(slow, first.Name)
 	f.wait(10 * time.Minute)
 	f.rounds(4, f.source, slow)

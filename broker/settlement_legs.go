@@ -1,13 +1,19 @@
 package broker
 
 import (
+	"time"
+
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A source pays on the word of two legs. If two are lost, both may have given it, whatever their settlements say. So a
 // leg gives up two only with its source's leave (R29). See journal/two-lost-legs.md.
+
+// legsLead is how far the legs' clocks are taken to be ahead of the source's, at most.
+const legsLead = time.Hour
 
 func (b *Block) goneLegs(m *route.Manifest) (gone route.LegSet) {
 	for i, leg := range m.Legs {
@@ -62,10 +68,14 @@ func (b *Block) giveLeave(asker *peerRoutes, word *route.DealWord) {
 	if !b.settings.features().Has(route.ReadsLostLegs) || word.Manifest.Find(asker.peer.Name) < 0 {
 		return
 	}
-	leave := b.store.Get(b.undoneKey(word.ID)) != nil
+	since := codec.NewReader(b.store.Get(b.undoneKey(route.Hash{})))
+	leave := b.store.Get(b.undoneKey(word.ID)) != nil || word.Manifest.DeadlineMs < since.Int()
 	if d := b.deal(word.ID); d != nil && !d.ended {
 		gone := b.goneLegs(&d.Manifest)
 		leave = gone.Len() >= witnesses && (gone&d.Committed).Len() < witnesses
+		for i := range d.Legs { // A settlement's later part may yet bring such a leg's word.
+			leave = leave && (!gone.Has(i) || (d.Committed | d.RolledBack).Has(i) || b.signedNote(d, i) != "")
+		}
 	}
 	if leave {
 		b.say(asker.peer.Name, &word.Manifest, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
@@ -77,6 +87,14 @@ func (b *Block) noteUndone(d *deal, reason contract.Reason) {
 	if b.settings.versions.Rules >= registry.GuardedRules && d.committing && reason != contract.Executed &&
 		d.Committed|d.RolledBack|b.goneLegs(&d.Manifest) != d.All() {
 		b.store.Set(b.undoneKey(d.id), []byte{1})
+	}
+}
+
+// noteMarksBegin follows an upgrade. Earlier rules have marked no deal, and rolled none back that was committing before
+// its legs' clocks had passed its deadline.
+func (b *Block) noteMarksBegin(lastRules uint32) {
+	if lastRules < registry.GuardedRules && b.settings.versions.Rules >= registry.GuardedRules {
+		b.set(b.undoneKey(route.Hash{}), codec.AppendUints(b.value[:0], uint64(b.clockMs+legsLead.Milliseconds())))
 	}
 }
 

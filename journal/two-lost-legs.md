@@ -20,12 +20,12 @@ Only the last was built.
 | The source promises an asker not to pay | One lying leg could hold up any deal. |
 | **The leg aborts only with the source's leave, which follows the source's own settlements** | Chosen. A source's word can only delay an abort, so a liar splits nothing by it. |
 
-A source forgets a deal at its outcome. Silence suits one that was executed. For one that was rolled back after the legs were told to commit, it keeps a mark for good, and only if a leg that is not gone has yet to end.
+A source forgets a deal at its outcome. Silence suits one that was executed. For one that was rolled back after the legs were told to commit, it keeps a mark for good, and only if a leg that is not gone has yet to end. A second reader saw that rules 7 left no marks, so a source also gives leave for a forgotten deal whose deadline is before its upgrade, or within an hour after. Another saw that a settlement's later part may still bring a lost leg's word, so the leave waits until each lost leg is named.
 
 ## The cost
 
 With two legs lost, the others wait for the source's admin as well as their own. A source that lies can keep them locked until it is settled with too. After two wrong settlements they stay locked until one is corrected.
 
-It takes rules 8 at the leg and at the source. Three lost legs with three wrong settlements, of which the source has applied only two, can still part them.
+It takes rules 8 at the leg and at the source. Three lost legs with three wrong settlements, of which the source has applied only two, can still part them. So can two wrong ones at the leg, if the source's own were wrong too, and it then takes both corrections before it hears of the leg's end.
 
 `TestR29TwoWrongSettlementsDoNotPartALegFromItsSource` has the case, and `TestR29TwoSettlementsByGuessPartNoSurvivors` has 120 random ones.
