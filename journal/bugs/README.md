@@ -464,6 +464,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-hung-node-delays-every-record](one-hung-node-delays-every-record.md): One hung node delayed every record.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
+- [one-lost-block-ends-all-backups](one-lost-block-ends-all-backups.md): One lost block ended all backups.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
 - [one-node-chooses-the-call-to-skip](one-node-chooses-the-call-to-skip.md): One node chose the call that the admin skipped.
 - [one-node-destroys-archived-history](one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
@@ -504,6 +505,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
 - [own-buckets-hide-a-rival](own-buckets-hide-a-rival.md): With a bucket for each node, most nodes did not see a rival history.
 - [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
+- [own-spans-pass-for-the-archives-answer](own-spans-pass-for-the-archives-answer.md): A node's own spans passed for an empty archive's answer.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
@@ -789,10 +791,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
+- [small-requests-decode-to-gigabytes](small-requests-decode-to-gigabytes.md): Small requests decoded to gigabytes.
 - [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
+- [spare-looks-at-too-few-seats](spare-looks-at-too-few-seats.md): A spare looked for later blocks under too few seats.
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
 - [spares-overrule-a-dismissal](spares-overrule-a-dismissal.md): Two spares could overrule a dismissal.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
@@ -854,6 +858,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-senders-of-one-key](two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
+- [two-wrong-settlements-split-a-deal](two-wrong-settlements-split-a-deal.md): Two wrong settlements split a deal.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unapplied-settlement-halts-a-ledger](unapplied-settlement-halts-a-ledger.md): A settlement that was never applied let one node halt a ledger.
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
