@@ -58,3 +58,23 @@ func namedAdmins(w *world) {
 	w.is(w.consent(signed(draft.SetMember, consents...), "second").Standing, registry.Made)
 	w.is(isTaken(signed(draft.SetMember, consents...)), true)
 }
+
+// One of two endorsers has a later record of the newcomer's, which its admins have not approved.
+func endorsedWithoutConsents(w *world) {
+	_, root := brokertest.Validators("c")
+	w.change(w.a, registry.Change{SetPeer: &registry.Peer{Name: "c", Root: root, Send: w.terms, Accept: w.terms}},
+		registry.Change{SetMember: signedRecord("b", "b", 1, member.Appendix{})},
+		registry.Change{SetMember: signedRecord("c", "c", 1, member.Appendix{})},
+		registry.Change{SetEndorsers: &registry.Endorsers{Members: []string{"b", "c"}, Need: 2, Accept: w.terms}})
+	sound := signedRecord("new", "new", 1, member.Appendix{}).
+		Naming(member.Succession{{Number: 1, Need: 2, Keys: [][32]byte{{1}, {2}}}})
+	sound.Sign(brokertest.Key("new"))
+	for i, record := range []*member.Record{sound, signedRecord("new", "new", 2, member.Appendix{})} {
+		endorser := []string{"b", "c"}[i]
+		w.step(w.a, signedRecord(endorser, endorser, 2, member.Appendix{Endorsements: []member.Endorsement{{
+			Record: record, Root: root, Accepts: w.terms.Stated(),
+			UntilMs: w.a.Env.Time.Add(member.EndorsementLasts).UnixMilli(),
+		}}}).Encode())
+	}
+	w.is(w.a.View().Registry().Member("new").Number, 1)
+}
