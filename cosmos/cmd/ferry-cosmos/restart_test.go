@@ -65,12 +65,7 @@ func TestANewChainIDIsFollowedOnlyOnceItIsTrusted(t *testing.T) {
 	save("before")
 
 	n.group.Process("bank.node0").Kill()
-	last, err := first.App.CreateQueryContext(0, false)
-	must(t, err)
-	modules, err := first.App.Modules.ExportGenesis(last, first.App.Codec)
-	must(t, err)
-	exported, err := json.Marshal(modules)
-	must(t, err)
+	exported := n.export(first)
 	restartAs := func(chainID string) {
 		stop()
 		_, stop = n.apart(full, chainID, exported)
@@ -121,4 +116,45 @@ func TestANewChainIDIsFollowedOnlyOnceItIsTrusted(t *testing.T) {
 	before = following()
 	n.ferry("cosmos", "trust", "bank", n.ferry("cosmos", "root", "bank", "--chain-id", "bank-3"))
 	n.await("the adapter to follow", func() bool { return following() > before })
+}
+
+func TestAProofOfABlockThatTheChainGaveUpIsRefused(t *testing.T) {
+	n := generateEchoes(t, 1)
+	bank := n.Ledger("bank")
+	full := bank.Nodes[0]
+	bank.EmptyBlocks = new(true)
+	first, stop := n.apart(full, "bank", nil)
+	bank.Nodes[0].Chain = maps.Clone(full.Chain)
+	delete(bank.Nodes[0].Chain, local.SettingP2P)
+	exported := n.export(first)
+	n.start()
+	file := filepath.Join(t.TempDir(), "proof")
+	n.ferry("call", "bank/echo", "port/echo", "tea", "--key", "paid", "--wait", "4m")
+	n.ferry("proof", "bank/echo", "paid", "--out", file)
+	n.ferry("verify", file)
+
+	n.group.Process("bank.node0").Kill()
+	n.group.Process("bank.gateway0").Kill()
+	stop()
+	n.apart(full, "bank-2", exported)
+	n.ferry("cosmos", "trust", "bank", n.ferry("cosmos", "root", "bank", "--chain-id", "bank-2"))
+	n.restart("bank.node0")
+	n.await("verify to hear that the block is another", func() bool {
+		said := n.complaint("verify", file)
+		if said == "" {
+			t.Fatal("verify proves a call that the ledger does not have")
+		}
+		return strings.Contains(said, "made no such block")
+	})
+}
+
+// export gives the state of a chain's last block, as the genesis of another.
+func (n *network) export(chain *local.Node) []byte {
+	last, err := chain.App.CreateQueryContext(0, false)
+	must(n.TB, err)
+	modules, err := chain.App.Modules.ExportGenesis(last, chain.App.Codec)
+	must(n.TB, err)
+	exported, err := json.Marshal(modules)
+	must(n.TB, err)
+	return exported
 }

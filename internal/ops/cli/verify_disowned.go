@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -26,12 +28,20 @@ const (
 // Some validators may be a moment behind a fresh proof's block.
 const acknowledgeWithin = 5 * time.Second
 
+// errUnasked is for an attached ledger that this machine can ask with its admin key, and so must.
+var errUnasked = errors.New("the ledger has yet to be asked")
+
 // checkOwned asks the validators in office whether a block is in the history that they have kept.
 // Only --signatures-only does without a yes, and no flag overrides a no.
 func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Block, statement []byte) error {
 	ctx, l := cmd.Context(), known.ledger
 	if l.Traits().Attached {
-		// It cannot be asked, and its validators' stake answers for them only until their root expires.
+		if slices.ContainsFunc(admin.Held(known.network, a.layout()), func(held *netfile.Ledger) bool {
+			return held.Name == l.Name
+		}) {
+			return errUnasked
+		}
+		// Only its admin can ask it, and its validators' stake answers for them only until their root expires.
 		if a.standingOf(ctx, known, block.Root) == inOffice {
 			return nil
 		}

@@ -61,6 +61,7 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), confirmWait)
 	defer cancel()
+	var made time.Time
 	client, err := admin.Dial(known.network, a.layout(), known.ledger)
 	if err == nil {
 		defer client.Close()
@@ -68,13 +69,18 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 		_, err = client.Info(ctx, &ledgerv1.InfoRequest{})
 	}
 	if err == nil {
-		block.Time, err = proof.Confirm(ctx, client, block.Height, statement)
+		made, err = proof.Confirm(ctx, client, block.Height, statement)
 	}
 	switch {
 	case err == nil:
+		block.Time = made
 		return nil
 	case errors.Is(err, proof.ErrDisowned):
 		return hint.Next(fmt.Errorf("NOT proven: %w", err), disownedAdvice)
+	case errors.Is(doubt, errUnasked):
+		if doubt = unconfirmed(cmd, known.ledger, block); doubt == nil {
+			return nil
+		}
 	}
 	return hint.Next(fmt.Errorf("%w, and the ledger has not confirmed it: %w", doubt, err),
 		"run this with its admin key while it is up, or %s", hint.Of(doubt))

@@ -19,7 +19,7 @@ type verifiedVerdict struct {
 	provenCall
 	Height uint64    `json:"decided_height"`
 	Time   time.Time `json:"time"`
-	// Payload and Result are in the proof only if the service is a worker's.
+	// Payload and Result are in the proof only if the service is a worker's, and not always then.
 	Payload inspect.Data `json:"payload,omitempty"`
 	Result  inspect.Data `json:"result,omitempty"`
 	// Deal is the ID of a leg's deal, and Terms are that deal's.
@@ -68,7 +68,13 @@ func (v verifiedVerdict) write(w io.Writer) {
 	}
 	if v.Waived {
 		fmt.Fprintln(w, "handler\twaived")
-	} else if len(v.Payload)+len(v.Result) > 0 {
-		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
+		return
+	}
+	// A verdict does not say whether what it lacks was empty.
+	if len(v.Payload) > 0 {
+		fmt.Fprintf(w, "payload\t%q\n", v.Payload)
+	}
+	if len(v.Result) > 0 {
+		fmt.Fprintf(w, "result\t%q\n", v.Result)
 	}
 }
