@@ -188,3 +188,16 @@ func TestAChainWithARecordGainsAnAdapter(t *testing.T) {
 		t.Errorf("want the new adapter, and no piece of the root as a validator:\n%s", shown)
 	}
 }
+
+func TestNoCommandTakesTooFewAdaptersOffLoopback(t *testing.T) {
+	n := echoes(t, 1)
+	n.ferry("member", "publish", "bank")
+	for want, args := range map[string][]string{
+		"needs 3 adapters": {"admin", "node", "move", "bank", "bank.node0", "adapter.example:7000"},
+		"--validators 3":   {"member", "init", "shop", "--engine", "cosmos", "--hosts", "a.example", "--validators", "2"},
+	} {
+		if said := n.complaint(args...); !strings.Contains(said, want) {
+			t.Errorf("%s says %q", args, said)
+		}
+	}
+}

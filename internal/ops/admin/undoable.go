@@ -30,6 +30,11 @@ func (a *Admin) checkRecord(
 		network = network.With(held)
 	}
 	present, next := network.Ledger(name), network.With(record).Ledger(name).Nodes
+	// A ledger that has too few may gain them one at a time.
+	if err := network.With(record).Ledger(name).CheckAdapters(); err != nil && present.CheckAdapters() == nil &&
+		len(next) <= len(present.Nodes) {
+		return hint.Next(err, "nothing was sent: first add another with `ferry admin node add`")
+	}
 	// Until a record is published, the nodes go by their own files, which may differ from this machine's.
 	published := current.Member(name) != nil && current.Member(name).Number > 0
 	if published && slices.EqualFunc(present.Nodes, next, netfile.Node.Same) {

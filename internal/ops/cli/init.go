@@ -85,6 +85,10 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 		if err := f.checkBucket(&ledger.Ledger); err != nil {
 			return plan, usageError{err}
 		}
+		if ledger.Traits().Attached && ledger.ValidatorCount < netfile.LeastAdapters && !f.isOnLoopback() {
+			return plan, usageError{fmt.Errorf("off loopback, it takes %d adapters to outvote a faulty one: give "+
+				"--validators %[1]d", netfile.LeastAdapters)}
+		}
 		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
 	}

@@ -45,15 +45,18 @@ func (f *planFlags) checkBucket(ledger *netfile.Ledger) error {
 	if _, err := ledger.ArchiveURL(); err != nil {
 		return err
 	}
+	if ledger.Engine != netfile.Comet || f.isOnLoopback() || ledger.HasBucket() && ledger.OffSite {
+		return nil
+	}
+	return errors.New("a CometBFT ledger off loopback needs off-site blocks in a bucket, so that its saved calls " +
+		"outlive its machines: give --archive https://HOST/BUCKET/PREFIX, and no --off-site=false")
+}
+
+func (f *planFlags) isOnLoopback() bool {
 	hosts := slices.Clone(f.plan.Hosts)
 	for _, address := range f.ledger.Outer {
 		host, _, _ := net.SplitHostPort(address) // checkOuter has read it.
 		hosts = append(hosts, host)
 	}
-	isOnLoopback := len(slices.DeleteFunc(hosts, netfile.IsLoopback)) == 0
-	if ledger.Engine != netfile.Comet || isOnLoopback || ledger.HasBucket() && ledger.OffSite {
-		return nil
-	}
-	return errors.New("a CometBFT ledger off loopback needs off-site blocks in a bucket, so that its saved calls " +
-		"outlive its machines: give --archive https://HOST/BUCKET/PREFIX, and no --off-site=false")
+	return len(slices.DeleteFunc(hosts, netfile.IsLoopback)) == 0
 }

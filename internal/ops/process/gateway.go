@@ -23,9 +23,12 @@ import (
 )
 
 func runGateway(ctx context.Context, p *process) error {
+	l := p.Ledger
+	if err := l.CheckAdapters(); err != nil {
+		return hint.Next(err, "add adapters as docs/operate/cosmos.md describes, and start this with the new network file")
+	}
 	headroom.Limit()
 	defer threads.Fit()()
-	l := p.Ledger
 	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
 		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)
 	}

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -44,15 +43,6 @@ func TestALedgersOnlyAdapterIsEnough(t *testing.T) {
 	if string(response.GetRegistry()) != "truth" {
 		t.Errorf("got %q: %v", response.GetRegistry(), err)
 	}
-}
-
-func TestALedgersOnlyAdapterIsNotBelieved(t *testing.T) {
-	nodes := serve(t, attached, says(7, "lie"))
-	var wrong error
-	if response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err == nil {
-		wrong = fmt.Errorf("the read gives %q", response.GetRegistry())
-	}
-	openbug.Shows(t, "A Cosmos chain's only adapter is believed", wrong)
 }
 
 func TestASecondAdapterThatIsDownStopsNoRead(t *testing.T) {
