@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,8 +12,10 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 var liarSeeds = flag.Int("deal-seeds", usualSeeds, "how many networks the test of lying ledgers runs, of 50 deals each")
@@ -196,4 +199,28 @@ func TestD5ALedgerThatHasDisownedADealKeepsItsWordThoughItsClockFalls(t *testing
 	b.Env.Clock = before
 	b.Receive(f.source)
 	f.runs(b, "")
+}
+
+// The source tells one leg to commit and another to abort, and the third leg bears it out to the first.
+func TestD5TwoLiarsSplitNoDeal(t *testing.T) {
+	s := &story{dealing: newDealing(t, brokertest.Terms(), 3)}
+	a, b, c, op := s.legs[0], s.legs[1], s.legs[2], s.deal("x", "x", "x")
+	m := s.saved(s.source.Step(s.source.Sign("gateway", op)))
+	a.Receive(s.source)
+	b.Receive(s.source)
+	for _, lie := range []struct {
+		liar   *brokertest.Ledger
+		stance route.Stance
+	}{{s.source, route.SaysCommit}, {c, route.SaysSure}} {
+		word := route.DealWord{Stance: lie.stance, ID: m.ID(), Manifest: m}
+		a.Step(lie.liar.Forge(a, route.Message{Kind: route.Word, Body: word.Encode()}))
+	}
+	s.source.Do(withKind(txn.Cancel, op))
+	b.Receive(s.source)
+	s.runs(b, "prepare:x1 abort:x1")
+	var wrong error
+	if runs, _ := a.View().QueryContract("app", nil); strings.Contains(string(runs), "commit") {
+		wrong = errors.New("one honest leg has committed, and another has aborted")
+	}
+	openbug.Shows(t, "Two ledgers that lie together can split a deal", wrong)
 }

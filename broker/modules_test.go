@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/moduletest"
 	"tidewater.example/ferry/internal/testkit/moduletest/probe"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/event"
@@ -360,7 +361,11 @@ func TestR17AModuleKeepsTheCompilersFaultsUntilRules8(t *testing.T) {
 		f.roundTrip()
 		return string(f.a.Outcomes()[len(f.a.Outcomes())-1].Result)
 	}
-	f.equal(answer(), "wrong") // So says 0.7.0, on amd64 and on arm64.
+	var wrong error
+	if answer() == "wrong" { // So says 0.7.0, on amd64 and on arm64.
+		wrong = errors.New("it has taken the other branch")
+	}
+	openbug.Shows(t, "Under rules 7, a module can compute wrongly", wrong)
 	f.admin(f.b, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: registry.GuardedRules}}})
 	f.equal(answer(), "right")
 }

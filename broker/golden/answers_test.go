@@ -17,6 +17,7 @@ func comparedMask(w *world) {
 	w.do(w.a, w.calls("app", 0, "")...)
 	w.carry(1)
 	w.is(string(w.a.Outcomes()[0].Result), "right")
+	w.change(w.b, registry.Change{Module: &registry.ModuleChange{Contract: "app", Drop: true}}) // It is too late.
 }
 
 func withdrawnDatedInvocation(w *world) {

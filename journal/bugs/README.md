@@ -25,6 +25,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-show-forgets-a-final-change](admin-show-forgets-a-final-change.md): A command believed a liar and a node that was cut off.
 - [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
 - [alerts-page-for-old-calls](alerts-page-for-old-calls.md): A restart or a missed scrape paged for old or quick calls.
+- [already-so-beside-a-contrary-change](already-so-beside-a-contrary-change.md): Commands said "already so" while a contrary change waited.
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
@@ -42,6 +43,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [app-without-the-vote-can-be-stopped](app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [approved-commands-never-finish](approved-commands-never-finish.md): Approved commands never finished.
+- [approved-rekey-says-already-so](approved-rekey-says-already-so.md): A `rekey` that was approved said that it had changed nothing.
 - [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
 - [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
@@ -333,6 +335,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
 - [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
+- [late-drop-calls-nothing-off](late-drop-calls-nothing-off.md): A drop that was approved too late reported success.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
@@ -351,6 +354,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
 - [login-outlasts-what-signed-it](login-outlasts-what-signed-it.md): A login outlasted the authority or key that signed it.
+- [lone-adapter-off-loopback](lone-adapter-off-loopback.md): A member could run on one adapter, and believed it.
 - [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
 - [lone-node-deletes-the-second-copy](lone-node-deletes-the-second-copy.md): A lone node deleted the second copy of its history.
 - [lone-node-serves-false-history](lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
@@ -861,9 +865,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
 - [varying-round-trips-keep-runs-short](varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
+- [verdict-shows-an-empty-payload](verdict-shows-an-empty-payload.md): `verify` showed an empty payload that the proof did not hold.
 - [verify-accepts-an-abandoned-history](verify-accepts-an-abandoned-history.md): With a flag, `verify` accepted a proof from an abandoned history.
 - [verify-confirms-forged-time](verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
+- [verify-proves-what-a-chain-gave-up](verify-proves-what-a-chain-gave-up.md): `verify` proved a call that its Cosmos chain had given up.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
 - [verify-vouches-for-another-key](verify-vouches-for-another-key.md): `verify --settlement` vouched for another call than the one that was signed for.

@@ -141,7 +141,7 @@ func (a *Admin) derive(
 		return none, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
 	}
 	if reflect.DeepEqual(next, current) {
-		return none, nil
+		return none, a.alreadySo(ctx, current, shows(change))
 	}
 	return current.Bind(change), a.check(ctx, current, change)
 }
@@ -190,7 +190,7 @@ func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) 
 			}
 		}
 		if known && !listed {
-			return registry.Change{}, nil
+			return registry.Change{}, a.alreadySo(ctx, r, shows(change))
 		}
 		return change, nil
 	})
@@ -198,7 +198,7 @@ func (a *Admin) Remove(ctx context.Context, change registry.Change, known bool) 
 
 // EditService changes a service that the ledger has.
 func (a *Admin) EditService(ctx context.Context, name string, edit func(*registry.Service) error) (uint64, error) {
-	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+	return a.applyInPart(ctx, func(r *registry.Registry) (registry.Change, error) {
 		if r.Service(name) == nil {
 			return registry.Change{}, fmt.Errorf("ledger %s has no service %q", a.Ledger.Name, name)
 		}
@@ -210,7 +210,7 @@ func (a *Admin) EditService(ctx context.Context, name string, edit func(*registr
 
 // EditPeer changes a peer that the ledger has.
 func (a *Admin) EditPeer(ctx context.Context, name string, edit func(*registry.Peer) error) (uint64, error) {
-	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+	return a.applyInPart(ctx, func(r *registry.Registry) (registry.Change, error) {
 		if r.Peer(name) == nil {
 			return registry.Change{}, fmt.Errorf("ledger %s has no peer %q", a.Ledger.Name, name)
 		}

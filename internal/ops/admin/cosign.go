@@ -14,8 +14,8 @@ import (
 
 // A late approval does what a fresh command would, or nothing. See journal/late-approvals.md.
 
-// Cosign signs the change that waits under a number. It does not wait for further approvals. For an upgrade, without
-// is as in UpgradeRequest, and for a new peer as in WithAbsent.
+// Cosign signs the change that waits under a number. It does not wait for further approvals. For an upgrade or an
+// activation, without is as in UpgradeRequest, and for a new peer as in WithAbsent.
 func (a *Admin) Cosign(ctx context.Context, number uint64, without []string) error {
 	entry, err := a.Entry(ctx, number)
 	if err != nil || entry.Standing == registry.Made {
@@ -46,10 +46,14 @@ func (a *Admin) Cosign(ctx context.Context, number uint64, without []string) err
 		ctx, without = WithAbsent(ctx, without), nil
 	}
 	approval, err := a.approval(ctx, current, waiting)
-	if err == nil && approval.Upgrade != nil {
+	switch {
+	case err != nil:
+	case approval.Upgrade != nil:
 		err = a.checkUpgrade(ctx, current, *approval.Upgrade, without)
-	} else if err == nil && len(without) > 0 {
-		err = fmt.Errorf("change %d is no upgrade, so it leaves no node behind", number)
+	case len(without) > 0 && (approval.Module == nil || approval.Module.Activate == nil):
+		err = fmt.Errorf("change %d is no upgrade or activation, so it leaves no node behind", number)
+	case approval.Module != nil:
+		err = a.checkModule(ctx, current, *approval.Module, without)
 	}
 	if err != nil {
 		return err

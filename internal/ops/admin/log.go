@@ -68,6 +68,17 @@ func (a *Admin) madeSince(acts []act, height uint64, subject string) []act {
 	})
 }
 
+// lastMade is the latest change to a subject that has taken effect, or zero.
+func (a *Admin) lastMade(ctx context.Context, subject string) (last act, _ error) {
+	acts, err := a.acts(ctx)
+	for _, made := range a.madeSince(acts, 0, subject) {
+		if made.Height >= last.Height {
+			last = made
+		}
+	}
+	return last, err
+}
+
 // Made lists the changes that have taken effect, on whichever machine they were proposed.
 func (a *Admin) Made(ctx context.Context) (made []registry.Change, _ error) {
 	acts, err := a.acts(ctx)

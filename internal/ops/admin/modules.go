@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,11 +40,19 @@ func (a *Admin) deployment(ctx context.Context, contract string) (*registry.Regi
 	return current, registry.Deployment{}, nil
 }
 
-// UploadModule stages a contract's next module, and sends its code. The height is zero if the ledger had it already.
+// UploadModule makes a module a contract's next. The height is zero if it was that already.
 func (a *Admin) UploadModule(ctx context.Context, contract string, m registry.Module, code []byte) (uint64, error) {
-	_, d, err := a.deployment(ctx, contract)
-	if err != nil || d.Active == m || d.Staged == m && d.Uploaded {
+	current, d, err := a.deployment(ctx, contract)
+	isNext := func(d registry.Deployment) bool { return d.Active == m && !d.IsStaged() || d.Staged == m && d.Uploaded }
+	switch {
+	case err != nil:
 		return 0, err
+	case isNext(d):
+		return 0, a.deployedAlready(ctx, current, contract, isNext)
+	case d.From != 0:
+		return 0, errPlanned(d)
+	case d.Active == m:
+		return a.DropModule(ctx, contract)
 	}
 	if d.Staged != m {
 		stage := registry.ModuleChange{Contract: contract, Stage: &m}
@@ -85,13 +94,16 @@ func (a *Admin) ActivateModule(ctx context.Context, request Activation) (registr
 	switch {
 	case err != nil:
 		return d, 0, err
-	case d.IsActive() && (named && request.Hash == d.Active.Hash || !named && d.Staged == registry.Module{}):
-		return d, 0, nil
+	case named && request.Hash == d.Active.Hash && d.From != 0:
+		return d, 0, errPlanned(d)
+	case d.IsActive() && (named && request.Hash == d.Active.Hash || !named && !d.IsStaged()):
+		return d, 0, a.deployedAlready(ctx, current, d.Contract, func(d registry.Deployment) bool { return d.From == 0 })
 	case !d.Uploaded || named && request.Hash != d.Staged.Hash:
 		return d, 0, hint.Next(fmt.Errorf("contract %.80q has no such module uploaded", request.Contract),
 			"run `ferry admin contract upload %s %s FILE`", a.Ledger.Name, request.Contract)
 	case d.From != 0 && d.From == request.Height:
-		return d, 0, nil
+		return d, 0, a.deployedAlready(ctx, current, d.Contract,
+			func(next registry.Deployment) bool { return next.From == d.From })
 	}
 	if err := a.awaitCompiled(ctx, current, d.Staged, request.Without); err != nil {
 		return d, 0, err
@@ -156,14 +168,82 @@ func (a *Admin) awaitCompiled(
 	}
 }
 
-// ChangeModule drops a contract's staged module, or sets its limits. The height is zero if that changes nothing.
-func (a *Admin) ChangeModule(ctx context.Context, change registry.ModuleChange) (uint64, error) {
-	current, d, err := a.deployment(ctx, change.Contract)
+// DropModule deletes a contract's staged module. The height is zero if an earlier drop has.
+func (a *Admin) DropModule(ctx context.Context, contract string) (uint64, error) {
+	current, before, err := a.deployment(ctx, contract)
+	drop := registry.Change{Module: &registry.ModuleChange{Contract: contract, Drop: true}}
 	if err != nil {
 		return 0, err
 	}
-	if next, err := current.Deploying(change, 0); err != nil || next == d {
+	if !before.IsStaged() {
+		if last, err := a.lastMade(ctx, drop.Subject(a.Ledger.Name)); err != nil {
+			return 0, err
+		} else if last.change.Module == nil || !last.change.Module.Drop {
+			return 0, errNothingToDrop(contract, before)
+		}
+		return 0, a.deployedAlready(ctx, current, contract, func(d registry.Deployment) bool { return !d.IsStaged() })
+	}
+	height, err := a.Admin(ctx, drop)
+	if err != nil {
 		return 0, err
 	}
+	// Under rules 7 a drop is made even once its module is active.
+	_, after, err := a.deployment(ctx, contract)
+	if err == nil && after.Active == before.Staged {
+		return 0, errNothingToDrop(contract, after)
+	}
+	return height, err
+}
+
+func errNothingToDrop(contract string, d registry.Deployment) error {
+	if !d.IsActive() {
+		return fmt.Errorf("contract %.80q has no module", contract)
+	}
+	return hint.Next(fmt.Errorf("it is too late to drop the module of %s: %v is active", contract, d.Active.Hash),
+		"to go back, upload the old file and activate that")
+}
+
+// LimitModule sets those of a contract's limits that are not zero. The height is zero if that changes nothing.
+func (a *Admin) LimitModule(ctx context.Context, contract string, limits registry.ModuleLimits) (uint64, error) {
+	current, d, err := a.deployment(ctx, contract)
+	change := registry.ModuleChange{Contract: contract, Limits: &limits}
+	if err == nil {
+		_, err = current.Deploying(change, 0)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if holds := func(d registry.Deployment) bool { return limits.Or(d.Limits) == d.Limits }; holds(d) {
+		return 0, a.deployedAlready(ctx, current, contract, holds)
+	}
 	return a.Admin(ctx, registry.Change{Module: &change})
+}
+
+// deployedAlready is alreadySo for a contract's modules.
+func (a *Admin) deployedAlready(
+	ctx context.Context, current *registry.Registry, contract string, holds func(registry.Deployment) bool,
+) error {
+	return a.alreadySo(ctx, current, func(r *registry.Registry) bool {
+		return holds(*cmp.Or(r.Deployment(contract), new(registry.Deployment)))
+	})
+}
+
+// checkModule repeats the checks of ActivateModule or of DropModule. without is as for checkUpgrade.
+func (a *Admin) checkModule(
+	ctx context.Context, current *registry.Registry, change registry.ModuleChange, without []string,
+) error {
+	d := *cmp.Or(current.Deployment(change.Contract), new(registry.Deployment))
+	switch {
+	case change.Drop && !d.IsStaged():
+		return errNothingToDrop(change.Contract, d)
+	case change.Activate != nil && *change.Activate == d.Staged:
+		return hint.Next(a.awaitCompiled(ctx, current, d.Staged, without),
+			"mend those nodes, or approve with --without NODE")
+	}
+	return nil
+}
+
+func errPlanned(d registry.Deployment) error {
+	return hint.Next(fmt.Errorf("another module of %s is to be activated in block %d", d.Contract, d.From),
+		"call that off with `ferry admin contract drop`")
 }

@@ -32,8 +32,12 @@ func (a *Admin) SetPace(ctx context.Context, plan registry.PacePlan) (uint64, er
 	now := a.PaceIn(current)
 	// The broker fills in the rest when it makes the change, which may be a day later.
 	whole := registry.PacePlan{Height: plan.Height, Pace: plan.Or(now)}
-	if planned := current.PacePlan; planned == nil && whole.Pace == now || planned != nil && *planned == whole {
-		return 0, nil
+	holds := func(r *registry.Registry) bool {
+		return r.PacePlan == nil && whole.Pace == now ||
+			r.PacePlan != nil && whole == registry.PacePlan{Height: r.PacePlan.Height, Pace: r.PacePlan.Or(now)}
+	}
+	if holds(current) {
+		return 0, a.alreadySo(ctx, current, holds)
 	}
 	return a.Admin(ctx, registry.Change{SetPace: &plan})
 }

@@ -38,10 +38,12 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 		}
 		return registry.Change{SetKey: &own}, nil
 	})
-	// An old key that is refused may have been replaced by an earlier run.
+	// An old key that is refused may have been replaced by an approver, or by an earlier run.
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		if current, nextErr := successor.Current(ctx); nextErr == nil && current.IsAdmin(registry.Key(next)) {
-			err = nil
+			var made act
+			made, err = successor.lastMade(ctx, registry.KeySubject(current.Holder(registry.Key(next)).Name))
+			height = made.Height
 		}
 	}
 	if err != nil {

@@ -110,7 +110,7 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		if plan.Height != planned.Height {
 			return *planned, 0, fmt.Errorf("%w for block %d", ErrPlannedOtherwise, planned.Height)
 		}
-		return *planned, 0, nil
+		return *planned, 0, a.alreadySo(ctx, current, func(r *registry.Registry) bool { return r.Upgrade != nil })
 	}
 	if wanted == inForce.String() {
 		return registry.Upgrade{Versions: inForce}, 0, nil
@@ -140,8 +140,10 @@ func (a *Admin) CancelUpgrade(ctx context.Context) (uint64, error) {
 		err = fmt.Errorf("no upgrade is planned, and those that have taken effect stay: %s runs %v", a.Ledger.Name,
 			inForce)
 	}
-	if err != nil || before.Upgrade == nil {
+	if err != nil {
 		return 0, err
+	} else if before.Upgrade == nil {
+		return 0, a.alreadySo(ctx, before, func(r *registry.Registry) bool { return r.Upgrade == nil })
 	}
 	height, err := a.Admin(ctx, registry.Change{Upgrade: &registry.Upgrade{}})
 	if err == nil && height >= before.Upgrade.Height {

@@ -78,7 +78,7 @@ func (a *app) contractDropCommand() *cobra.Command {
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		return s.on(args[0], "drop the next module of "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.ChangeModule(ctx, registry.ModuleChange{Contract: args[1], Drop: true})
+			return client.DropModule(ctx, args[1])
 		})
 	})
 }
@@ -104,7 +104,7 @@ func (a *app) contractLimitCommand() *cobra.Command {
 			return usageError{err}
 		}
 		return s.on(args[0], "set the limits of "+args[1], func(client *admin.Admin) (uint64, error) {
-			return client.ChangeModule(ctx, registry.ModuleChange{Contract: args[1], Limits: &limits})
+			return client.LimitModule(ctx, args[1], limits)
 		})
 	})
 }

@@ -85,7 +85,7 @@ func (a *app) adminApproveCommand() *cobra.Command {
 	}
 	withdraw := cmd.Flags().Bool("withdraw", false, "take your own signature back from a change that still waits")
 	without := cmd.Flags().StringSlice("without", nil,
-		"approve an upgrade though these `nodes` lack its versions, or a new peer though these members are absent")
+		"approve an upgrade or activation that these `nodes` cannot run, or a new peer though these members are absent")
 	// It takes no lock, since the command that proposed the change may hold it.
 	return a.readCommand(cmd, time.Minute, func(ctx context.Context, client *admin.Admin, args []string) error {
 		number, err := strconv.ParseUint(args[1], 10, 64)

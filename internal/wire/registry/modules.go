@@ -112,6 +112,9 @@ func (d Deployment) validate() error { return d.Limits.Validate() }
 // IsActive reports whether the contract's services run a module. The deployment may be nil.
 func (d *Deployment) IsActive() bool { return d != nil && d.Active != Module{} }
 
+// IsStaged reports whether the contract has a next module.
+func (d *Deployment) IsStaged() bool { return d.Staged != Module{} }
+
 // DueAt reports whether the block at a height activates the staged module.
 func (d *Deployment) DueAt(height uint64) bool { return d.From != 0 && height >= d.From }
 
@@ -181,6 +184,9 @@ func (r *Registry) Deploying(c ModuleChange, height uint64) (Deployment, error) 
 	case c.Activate != nil && c == ModuleChange{Contract: c.Contract, Activate: c.Activate, Height: c.Height}:
 		err = d.plan(*c.Activate, cmp.Or(c.Height, height+1), height)
 	case c == ModuleChange{Contract: c.Contract, Drop: true}:
+		if !d.IsStaged() && r.Versions.Rules >= GuardedRules {
+			err = fmt.Errorf("it is too late to drop the module of %s, which is active", d.Contract)
+		}
 		d.Staged, d.Uploaded, d.From = Module{}, false, 0
 	case c.Limits != nil && c == ModuleChange{Contract: c.Contract, Limits: c.Limits}:
 		d.Limits = c.Limits.Or(d.Limits)
