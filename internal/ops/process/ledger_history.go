@@ -35,6 +35,7 @@ func (p *process) openHistory() (_ history.Config, err error) {
 		return config, nil
 	}
 	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
+	place.Rehearsal = p.archiveRehearsal()
 	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
 	if err := p.chooseStore(&place); err != nil {
 		return config, err
