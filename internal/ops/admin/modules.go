@@ -97,7 +97,8 @@ func (a *Admin) ActivateModule(ctx context.Context, request Activation) (registr
 	case named && request.Hash == d.Active.Hash && d.From != 0:
 		return d, 0, errPlanned(d)
 	case d.IsActive() && (named && request.Hash == d.Active.Hash || !named && !d.IsStaged()):
-		return d, 0, a.deployedAlready(ctx, current, d.Contract, func(d registry.Deployment) bool { return d.From == 0 })
+		return d, 0, a.deployedAlready(ctx, current, d.Contract,
+			func(next registry.Deployment) bool { return next.From == 0 })
 	case !d.Uploaded || named && request.Hash != d.Staged.Hash:
 		return d, 0, hint.Next(fmt.Errorf("contract %.80q has no such module uploaded", request.Contract),
 			"run `ferry admin contract upload %s %s FILE`", a.Ledger.Name, request.Contract)

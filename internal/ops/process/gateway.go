@@ -25,7 +25,7 @@ import (
 func runGateway(ctx context.Context, p *process) error {
 	l := p.Ledger
 	if err := l.CheckAdapters(); err != nil {
-		return hint.Next(err, "add adapters as docs/operate/cosmos.md describes, and start this with the new network file")
+		return hint.Next(err, "add some as docs/operate/cosmos.md describes, and then start this again")
 	}
 	headroom.Limit()
 	defer threads.Fit()()
