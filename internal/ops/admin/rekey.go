@@ -31,7 +31,9 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 	}
 	defer successor.Close()
 
+	proposed := false
 	height, err = a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		proposed = true
 		own := r.Holder(registry.Key(identity.Public(a.Key())))
 		if own.Key = registry.Key(next); own.Name == registry.FirstAdmin {
 			return registry.Change{SetAdmin: &own.Key}, nil
@@ -42,7 +44,9 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		if current, nextErr := successor.Current(ctx); nextErr == nil && current.IsAdmin(registry.Key(next)) {
 			var made act
-			made, err = successor.lastMade(ctx, registry.KeySubject(current.Holder(registry.Key(next)).Name))
+			if err = nil; proposed {
+				made, err = successor.lastMade(ctx, registry.KeySubject(current.Holder(registry.Key(next)).Name))
+			}
 			height = made.Height
 		}
 	}

@@ -78,14 +78,18 @@ func TestG1TheApproverOfAnActivationAsksTheNodesAgain(t *testing.T) {
 	approver.Expect("admin approve port "+activation+" --without port.node3", 0, "made")
 }
 
+func lastEntry(o *testnet.Operator) registry.LogEntry {
+	var log struct{ Entries []registry.LogEntry }
+	o.Decode(o.OK("admin", "log", "port", "--json"), &log)
+	return log.Entries[len(log.Entries)-1]
+}
+
 func TestG1ADropCannotBeApprovedOnceItsModuleIsActive(t *testing.T) {
 	port := soleMember(t, "--block-ms", "50", "--finality-ms", "0")
 	file, _ := emptyModule(t, 1)
 	port.Expect("admin contract upload port desk "+file, 0)
 	approver := requireApprover(port)
-	var log struct{ Entries []registry.LogEntry }
-	port.Decode(port.OK("admin", "log", "port", "--json"), &log)
-	due := log.Entries[len(log.Entries)-1].Height + 400
+	due := lastEntry(port).Height + 400
 	approver.Expect("admin approve port "+propose(port, fmt.Sprint("admin contract activate port desk --at ", due)), 0)
 	drop := propose(port, "admin contract drop port desk")
 	for strings.Contains(port.OK("admin", "show", "port"), "active from") {
@@ -97,6 +101,13 @@ func TestG1ADropCannotBeApprovedOnceItsModuleIsActive(t *testing.T) {
 func TestG1ARekeyThatIsApprovedSaysWhenItWasMade(t *testing.T) {
 	port := soleMember(t)
 	approver := requireApprover(port)
-	approver.Expect("admin approve port "+propose(port, "admin rekey port"), 0, "made")
-	port.Expect("admin rekey port", 0, "final at height")
+	var said strings.Builder
+	rekey := port.Command(port.Context(), "admin", "rekey", "port")
+	rekey.Stdout = &said
+	port.Must(rekey.Start())
+	approver.Eventually("admin log port --waiting", "waiting")
+	approver.Expect(fmt.Sprint("admin approve port ", lastEntry(approver).Number), 0, "made")
+	if port.Must(rekey.Wait()); !strings.Contains(said.String(), "final at height") {
+		t.Errorf("it says:\n%s", &said)
+	}
 }
