@@ -194,7 +194,7 @@ func TestNoCommandTakesTooFewAdaptersOffLoopback(t *testing.T) {
 	n.ferry("member", "publish", "bank")
 	for want, args := range map[string][]string{
 		"needs 3 adapters": {"admin", "node", "move", "bank", "bank.node0", "adapter.example:7000"},
-		"--validators 3":   {"member", "init", "shop", "--engine", "cosmos", "--hosts", "a.example", "--validators", "2"},
+		"--validators 3":   {"member", "init", "shop", "--engine=cosmos", "--hosts=a.example", "--validators=2"},
 	} {
 		if said := n.complaint(args...); !strings.Contains(said, want) {
 			t.Errorf("%s says %q", args, said)
