@@ -31,17 +31,23 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 	}
 	defer successor.Close()
 
+	proposed := false
 	height, err = a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		proposed = true
 		own := r.Holder(registry.Key(identity.Public(a.Key())))
 		if own.Key = registry.Key(next); own.Name == registry.FirstAdmin {
 			return registry.Change{SetAdmin: &own.Key}, nil
 		}
 		return registry.Change{SetKey: &own}, nil
 	})
-	// An old key that is refused may have been replaced by an earlier run.
+	// An old key that is refused may have been replaced by an approver, or by an earlier run.
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		if current, nextErr := successor.Current(ctx); nextErr == nil && current.IsAdmin(registry.Key(next)) {
-			err = nil
+			var made act
+			if err = nil; proposed {
+				made, err = successor.lastMade(ctx, registry.KeySubject(current.Holder(registry.Key(next)).Name))
+			}
+			height = made.Height
 		}
 	}
 	if err != nil {
