@@ -85,7 +85,7 @@ var mutants = []mutant{
 	},
 	{"ending is applied as executed", "broker/pending.go", "= message.reason, message.body", "= 0, message.body", ""},
 	{"timer fires early", "broker/schedule.go", "max(dueMs, 1)+999", "max(dueMs, 1)", "its timer"},
-	{"withdrawal bars nothing", "broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},
+	{"withdrawal bars nothing", "broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), bar)", "_ = bar", ""},
 	{"conflict passes for a resend", "broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
 	{"after key is ignored", "broker/send.go", `if op.After != "" {`, "if false {", ""},
 	{"batch can run twice", "broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
