@@ -3,6 +3,7 @@ package outbox
 
 import (
 	"sync"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -13,6 +14,9 @@ const (
 	responseBytes = 128 << 10
 	// maxQueuedBytes is half a second of the largest route on a fast link. Streams share these bytes.
 	maxQueuedBytes = 32 << 20
+	// Over lingeringBytes of bodies may wait for one or two times lingerFor. Otherwise each stream that is not read
+	// could keep different ones for good.
+	lingeringBytes, lingerFor = 2 << 20, 10 * time.Second
 	// queuedNotices is where a queue of heads or cursors starts to keep only the latest for each route.
 	queuedNotices = 1024
 )
@@ -31,6 +35,9 @@ type Box struct {
 	announcement []byte
 	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
 	keptHeads, keptCursors int
+	// review is set while there may be over lingeringBytes. owed counts the heads that must have gone by then.
+	review *time.Timer
+	owed   int
 	// shed counts the bodies lost since the writer last asked.
 	shed int
 }
@@ -49,11 +56,30 @@ func (b *Box) AddHead(head *ledgerv1.Head) {
 	defer b.mu.Unlock()
 	b.heads = append(b.heads, head)
 	b.bodyBytes += len(head.GetDelivery())
-	if b.bodyBytes <= maxQueuedBytes &&
-		len(b.heads) <= b.keptHeads+queuedNotices {
+	if b.bodyBytes > maxQueuedBytes || len(b.heads) > b.keptHeads+queuedNotices {
+		b.shedBodies()
+	}
+	b.planReview()
+}
+
+// planReview needs the lock.
+func (b *Box) planReview() {
+	if b.review != nil || b.bodyBytes <= lingeringBytes {
 		return
 	}
-	// Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if not.
+	b.owed, b.review = len(b.heads), time.AfterFunc(lingerFor, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.review = nil; b.owed > 0 && b.bodyBytes > lingeringBytes {
+			b.shedBodies()
+		}
+		b.planReview()
+	})
+}
+
+// shedBodies needs the lock. Bodies this old are likely delivered by now, and ReadRoute has them in larger pieces if
+// not.
+func (b *Box) shedBodies() {
 	latest := lastOfEachPeer(b.heads)
 	var kept []*ledgerv1.Head
 	for i, h := range b.heads {
@@ -65,7 +91,7 @@ func (b *Box) AddHead(head *ledgerv1.Head) {
 				&ledgerv1.Head{Peer: h.GetPeer(), Segment: h.GetSegment(), Link: h.GetLink(), Bytes: h.GetBytes()})
 		}
 	}
-	b.heads, b.keptHeads, b.bodyBytes = kept, len(kept), 0
+	b.heads, b.keptHeads, b.bodyBytes, b.owed = kept, len(kept), 0, 0
 }
 
 // AddCursor queues an incoming route's cursor.
@@ -148,6 +174,7 @@ func (b *Box) Next() (response *ledgerv1.CarryResponse, shed int) {
 	response.Announcement, b.announcement = b.announcement, nil
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
+	b.owed -= len(response.Heads)
 	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)
 	b.bodyBytes, b.keptHeads, b.keptCursors = b.bodyBytes-size, min(b.keptHeads, len(b.heads)),
 		min(b.keptCursors, len(b.cursors))
