@@ -44,7 +44,7 @@ func (s *stream) list(ctx context.Context) error {
 		s.relist = true
 		wake.Raise(s.wake)
 	}
-	return nil
+	return s.countRecords()
 }
 
 // survey lists the pairs of all services, since only that list takes the routes in turn. One peer may fill a service's

@@ -52,6 +52,7 @@ type Server struct {
 	log      *slog.Logger
 	offering offering
 	names    names
+	records  records
 }
 
 // New returns the server for the workers of one ledger.

@@ -71,6 +71,8 @@ type stream struct {
 	crew   *crew
 	// pairs has those with undecided calls, and idle those that lately had some.
 	pairs, idle map[caller]*offered
+	// recorded is how many of both the server has counted.
+	recorded int
 	// rota has those whose inbox is to be read, and blocked those that join it with the next block.
 	rota    rota
 	blocked []*offered
@@ -152,6 +154,7 @@ func (srv *Server) Offers(
 	s.wire = wire
 	s.post(clears...)
 	s.fail(s.run())
+	srv.records.add(s.service, s.recorded, -s.recorded)
 	return context.Cause(s.request)
 }
 
@@ -320,7 +323,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 		s.known = max(s.known, before)
 		s.incoming.expire(time.Now().Add(-s.arrivalWait()))
 	}
-	return nil
+	return s.countRecords()
 }
 
 func (s *stream) noteOffers(block *ledgerv1.Block) error {
