@@ -26,15 +26,20 @@ type Copied struct {
 	Height     uint64    `json:"height"`
 	Time       time.Time `json:"time"`
 	StateBytes int       `json:"state_bytes"`
+	// Lost has the first and the last of each run of blocks that the ledger itself has lost.
+	Lost [][2]uint64 `json:"lost,omitempty"`
 	// Registry is that of its last block.
 	Registry *registry.Registry `json:"-"`
 	// stated is the last generation that its blocks state.
 	stated generation.Generation
 }
 
+// A Fill adds old blocks from elsewhere to a store. It goes on past one that it lacks if isLost says so.
+type Fill func(blocks *store.Store, isLost func(height uint64) bool)
+
 // Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
-// It then reads all of it again. fill may add old blocks from elsewhere, before the nodes are asked for the rest.
-func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *Copied, err error) {
+// It then reads all of it again. fill comes before the nodes are asked for old blocks.
+func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err error) {
 	if cfg.generation, err = generation.Read(cfg.Disk, cfg.stateDir()); err != nil {
 		return nil, err
 	}
@@ -48,7 +53,7 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		if err := copier.CheckTip(ctx); err != nil {
 			return err
 		}
-		fill(blocks)
+		fill(blocks, func(height uint64) bool { return copier.IsLost(ctx, height) })
 		if err := copier.Backfill(ctx); err != nil {
 			return err
 		}
@@ -75,7 +80,7 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 // checkBase refuses a copy that has another block than the generation's base, or than its first.
 func checkBase(cfg *Config, blocks *store.Store) error {
 	for _, height := range []uint64{cfg.generation.Height, cfg.generation.Height + 1} {
-		block, _ := blocks.Block(height) // checkCopy finds one that is damaged.
+		block, _ := blocks.Block(height) // The check finds one that is damaged.
 		if err := cfg.generation.Check(cfg.Network, cfg.Ledger, block); err != nil {
 			return fmt.Errorf("its %w", err)
 		}
@@ -108,14 +113,35 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 	return use(blocks, copier)
 }
 
-// checkCopy verifies each block's attestation and its link to the one before, and the checksums of the whole state.
+// checkBlock checks a block's attestation and its link to the one before, as far as the ledger has not lost what that
+// takes: the attestation, the rotation to its signers, or the block before.
+func checkBlock(copier *catchup.Node, previous, block *ledgerv1.Block) error {
+	if len(block.GetAttestation()) > 0 {
+		if err := copier.Verify(block); err != nil && !errors.Is(err, store.ErrCorrupt) {
+			return err
+		}
+	}
+	if previous.GetHeight()+1 != block.GetHeight() {
+		return nil
+	}
+	return catchup.Follows(previous, block)
+}
+
+// checkCopy verifies each block that the ledger has not lost, and the checksums of the whole state.
 func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (*Copied, error) {
+	copied := new(Copied)
 	var last *ledgerv1.Block
 	var stated generation.Generation
 	for height := uint64(1); height <= blocks.Attested(); height++ {
 		block, err := blocks.Block(height)
-		if err == nil {
-			err = cmp.Or(ctx.Err(), copier.Verify(block), catchup.Follows(last, block))
+		if errors.Is(err, store.ErrCorrupt) && copier.IsLost(ctx, height) {
+			if last.GetHeight()+1 == height {
+				copied.Lost = append(copied.Lost, [2]uint64{height})
+			}
+			copied.Lost[len(copied.Lost)-1][1] = height
+			continue
+		} else if err == nil {
+			err = cmp.Or(ctx.Err(), checkBlock(copier, last, block))
 		}
 		if err != nil {
 			return nil, err
@@ -127,7 +153,7 @@ func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (
 		return nil, err
 	}
 	defer state.Release()
-	copied := &Copied{Height: last.GetHeight(), Time: time.UnixMilli(last.GetTimeUnixMs()).UTC(), stated: stated}
+	copied.Height, copied.Time, copied.stated = last.GetHeight(), time.UnixMilli(last.GetTimeUnixMs()).UTC(), stated
 	for from, more := []byte(nil), true; more; more = from != nil {
 		var chunk []byte
 		if chunk, from, err = state.Chunk(from, checkedChunkBytes); cmp.Or(err, ctx.Err()) != nil {
