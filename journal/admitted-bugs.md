@@ -49,8 +49,8 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N36 | `--replace` seats a retired key | Fixed | [Entry](bugs/replace-seats-a-retired-key.md), `TestAMachineThatMissedEveryChangeOfNodesFindsItsLedgerAndSeatsNoRetiredKey` |
 | N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |
 | N38 | A retired encryption key comes back after rules 3 | Known issue | "After rules 3 a faulty relay", `TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3` |
-| N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` |
-| N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. A ledger's gateways and admin are trusted. Not reached: answers being built and outboxes count in each relay's charge, and not in the sum of all |
+| N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer`, and [why no check mends it](accounts-of-memory.md#a-peer-that-ignores-the-offer-of-room) |
+| N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. Answers being built, outboxes and old blocks [have bounds for all](accounts-of-memory.md). A ledger's gateways and admin are trusted with the rest |
 | N41 | Seven faulty members cost a sound relay its connections | Fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`, and [for over sixty](bugs/many-faulty-relays-keep-large-deliveries-out.md), `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. A garbled record can still be entered, if its own member has signed it. It cost only that member's relay its place: calls ran both ways, even after a rotation and a restart, and `doctor`, `status`, `proof`, `publish` and the listings worked. `TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine` has `fetch`, `join` and `drop` |
 | N43 | An early record shows the bucket's address | Known issue | "A record from an early release shows", `TestAnEarlyRecordShowsNoStrangerTheArchive`. `TestPublishingReplacesARecordThatShowsTheArchive` has the changelog's step that ends it. No automatic step was tried |

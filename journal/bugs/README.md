@@ -872,6 +872,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
+- [unread-streams-keep-old-pushes](unread-streams-keep-old-pushes.md): Relays' unread streams could keep old pushes for good.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unreleased-loan-bars-later-erasures](unreleased-loan-bars-later-erasures.md): One loan that was never released made every later result bar erasure for seven days.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
@@ -928,6 +929,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
+- [workers-streams-multiply-waiting-pairs](workers-streams-multiply-waiting-pairs.md): A token's streams of offers multiplied its service's waiting pairs.
 - [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
 - [wrong-clock-erases-kept-documents](wrong-clock-erases-kept-documents.md): A wrong clock erased documents, forgot keys and fired timers.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
