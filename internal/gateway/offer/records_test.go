@@ -32,7 +32,8 @@ func TestAServicesStreamsKeepOnlyItsShareOfRecordsOfPairs(t *testing.T) {
 		return err
 	}
 	streams := 0
-	for ; streams < 100 && follow("greedy") == nil; streams++ {
+	for streams < 100 && follow("greedy") == nil {
+		streams++
 	}
 	if streams != 17 || cause.Of(follow("greedy")).GetCause() != ferryv1.Cause_CAUSE_GATEWAY_FULL {
 		t.Errorf("%d streams keep %d records each", streams, waiting)
