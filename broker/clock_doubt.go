@@ -45,6 +45,7 @@ func (b *Block) noteDoubt(lastRules uint32) {
 	if doubt == (Doubt{}) && leadMs == 0 {
 		return
 	}
+	b.noteGap(doubt)
 	d := b.doubted()
 	*d = doubted{d.leaptMs + doubt.Leapt.Milliseconds(), d.unseenMs + doubt.Unseen.Milliseconds(), d.leadMs + leadMs}
 	b.set(doubtKey, codec.AppendUints(b.value[:0], uint64(d.leaptMs), uint64(d.unseenMs), uint64(d.leadMs)))

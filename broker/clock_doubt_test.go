@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const year = 365 * 24 * time.Hour
@@ -72,4 +74,15 @@ func TestL6AStartWithAWrongClockFiresNoTimer(t *testing.T) {
 		wrong = errors.New("a timer of 100 s has fired after 2")
 	}
 	openbug.Shows(t, "A ledger that starts with its clock ahead fires timers early", wrong)
+}
+
+func TestA5NoUploadIsSweptOnADayThatNobodySawPass(t *testing.T) {
+	for _, jump := range []func(*brokertest.Ledger, time.Duration){leap, restart} {
+		o := newOffices(t, nil)
+		o.expect(o.port, txn.Op{Kind: txn.Document, Action: txn.Enrol, Service: broker.Echo}, event.Done)
+		jump(o.port, year)
+		o.expect(o.port, onDocument(txn.Sweep, broker.Echo, scan), event.InUse)
+		o.port.Env.Time = o.port.Env.Time.Add(24 * time.Hour)
+		o.expect(o.port, onDocument(txn.Sweep, broker.Echo, scan), event.Done)
+	}
 }

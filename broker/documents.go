@@ -39,6 +39,7 @@ const (
 	chargeRecord   = 't' // peer: what counts against its quota
 	sentRecord     = 'n' // peer, [callee]: the documents of calls that have no receipt
 	lookRecord     = 'k' // service: the clock and the lived time when its rests were last looked at
+	gapRecord      = 'g' // the time of the last block that came after a long doubt
 	lineRecord     = 'L' // kind, name: the ends of a line
 	linkRecord     = 'K' // kind, name, place: one of its items
 )

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/document"
@@ -29,11 +31,31 @@ func (b *Block) takeErasure(op *txn.Op) event.Result {
 			"then, or 7 days after that result")
 	case op.Action == txn.Sweep && c.wants > 0:
 		return refuse(event.InUse, "the document is on its way")
+	case op.Action == txn.Sweep && b.followsGap():
+		return refuse(event.InUse, "the ledger has not seen a whole day pass")
 	case op.Action == txn.Sweep:
 		by = bySweep
 	}
 	b.erase(&c, by)
 	return event.Result{Code: event.Done}
+}
+
+// A gateway dates an upload by clocks that may all be one machine's. So after a doubt of leastGap or more, the ledger
+// sweeps nothing for an upload's day.
+const leastGap, uploadsDay = time.Hour, 24 * time.Hour
+
+func (b *Block) noteGap(doubt Doubt) {
+	if doubt.Leapt+doubt.Unseen >= leastGap && b.book().inUse {
+		b.store.Set(documentKey(gapRecord, nil), codec.AppendUints(nil, uint64(b.nowMs)))
+	}
+}
+
+func (b *Block) followsGap() bool {
+	if !b.settings.guardsDocuments() {
+		return false
+	}
+	r := codec.NewReader(b.reader.Get(documentKey(gapRecord, nil)))
+	return r.Len() > 0 && b.nowMs < r.Int()+uploadsDay.Milliseconds()
 }
 
 func (b *Block) erase(erased *copyOf, by string) {

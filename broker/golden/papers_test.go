@@ -58,6 +58,13 @@ func documentsInLine(w *world) {
 		s.is(s.a.Documents(new(ledgerv1.DocumentsRequest)).LastErasure, erased)
 		s.is(len(s.a.Arrivals()), erased)
 	}
+	// Nor is an upload swept within a day of that leap.
+	unused := brokertest.Document("unused")
+	for _, erasures := range []uint64{1, 2} {
+		s.do(s.a, txn.Op{Kind: txn.Document, Action: txn.Sweep, Service: "other", Body: unused.ID[:]})
+		s.is(s.a.Documents(new(ledgerv1.DocumentsRequest)).LastErasure, erasures)
+		s.pass(24 * time.Hour)
+	}
 }
 
 // A settlement's outcome names a document, which nobody then waits for.
