@@ -6,6 +6,6 @@
 
 **Cause.** The bookmark was one object, which such a copy need not overwrite.
 
-**Fix.** Each bookmark has a new name and replaces the last. A copy brings its own back, and the lowest counts. A gateway that sees this also goes through the whole log at pauses that double from a minute, since the copying may still be going on.
+**Fix.** Each bookmark has a new name and replaces the last. A copy brings its own back, and the lowest counts. A gateway that sees this also goes through the whole log at pauses that double from a minute, since the copying may still be going on. The first version did that only when no erasures were being logged. A storm then put back a backup that had been copied during erasures, and so had documents from before its own bookmark, and those stayed. Now each bookmark names its writer, and one that is not past that writer's last is a backup's.
 
-**Test.** `TestA5ABackupThatIsCopiedOverTheStoreIsErasedAgainWithNoRestart`.
+**Test.** `TestA5ABackupThatIsCopiedOverTheStoreIsErasedAgainWithNoRestart` and `TestA5ABookmarkThatGoesBackHasTheWholeLogCheckedAgain`.

@@ -6,6 +6,6 @@
 
 **Cause.** A store was known only by the ledger's name, and a gateway carried out any such ledger's log.
 
-**Fix.** The store's mark names the network and the generation, which nodes now tell their gateways. A later recovery takes the mark over. A rehearsal, a history that was left and another network only read. A simulated ledger has no generations, so this does not cover its rehearsal.
+**Fix.** The store's mark names the network and the generation, which nodes now tell their gateways. A later recovery takes the mark over. A rehearsal, a history that was left and another network only read.
 
 **Test.** `TestOnlyTheLedgerAndGenerationThatOwnAStoreChangeIt`, `TestAStoreWithNoMarkIsTheFirstGenerations` and `TestOnlyALaterRecoveryInheritsTheStoreOfDocuments`.

@@ -9,6 +9,7 @@ package documents
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -88,11 +89,12 @@ type Keeper struct {
 	Config
 	gateway Gateway
 	// store is nil if the member has none.
-	store  *owned
-	shelf  shelf
-	health health
-	// stuck has the bookmarks that the store would not destroy. Only eraseForEver uses it.
-	stuck []string
+	store    *owned
+	shelf    shelf
+	health   health
+	progress progress
+	// name tells its bookmarks from those of other gateways, and from its own before a restart.
+	name string
 	// latest is the generation that the ledger has last named.
 	latest atomic.Pointer[string]
 	links  *carriage.Links
@@ -135,6 +137,7 @@ func New(gateway Gateway, config Config) *Keeper {
 		}
 		k.shelf = newShelf(k.store)
 	}
+	k.name, k.progress.highest = rand.Text(), map[string]uint64{}
 	k.lookups.turns = semaphore.NewWeighted(lookupsAtOnce)
 	k.transfers.Limit = maxAppTransfers
 	metrics := promauto.With(config.Metrics)

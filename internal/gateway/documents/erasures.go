@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 )
@@ -24,8 +26,8 @@ const (
 	recheckEvery = 24 * time.Hour
 	wipesAtOnce  = 8
 
-	// bookmarksFolder has a folder that names the last entry of the log to be carried out. Each has a new name, so a
-	// backup that is copied over the store adds its own, and the lowest counts.
+	// bookmarksFolder has a folder that names the last entry of the log to be carried out. Its object has the name of
+	// the gateway that wrote it. A backup that is copied over the store adds its own bookmark, and the lowest counts.
 	bookmarksFolder = "~erasures/through/"
 	// owedFolder has SERVICE/ID/ for each entry before that which the store would not destroy.
 	owedFolder = "~erasures/owed/"
@@ -35,17 +37,11 @@ const (
 
 // eraseForEver carries out the log as it grows.
 func (k *Keeper) eraseForEver(ctx context.Context) {
-	for through := uint64(0); ; {
+	for {
 		pause := tidyEvery
-		from, last, err := k.carryOutErasures(ctx)
-		if err != nil && ctx.Err() == nil {
+		if _, err := k.carryOutErasures(ctx); err != nil && ctx.Err() == nil {
 			k.Logger.Error("cannot erase documents", "error", err)
 			pause = lastRetry
-		} else if from < through && last == through {
-			wake.Raise(k.putBack)
-		}
-		if err == nil {
-			through = last
 		}
 		select {
 		case <-k.erasures:
@@ -65,28 +61,62 @@ func nameIn(e *ferryv1.Erasure) copyName {
 	return copyName{e.Service, id}
 }
 
-// carryOutErasures goes on from the store's own bookmark. So a store that has gone back does them again, and so does
-// one whose ledger has gone back and now has another log. It returns where it began, and the end of the log.
-func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ error) {
-	objects, err := k.shelf.list(ctx, bookmarksFolder)
-	if err != nil {
-		return 0, 0, err
-	}
-	var bookmarks []string
-	for _, object := range objects {
-		if bookmark := path.Dir(object.Name) + "/"; !slices.Contains(k.stuck, bookmark) {
-			bookmarks = append(bookmarks, bookmark)
+// progress is what a gateway remembers of the bookmarks. Only eraseForEver uses it.
+type progress struct {
+	// through is the gateway's own, and highest has the highest that it has seen of each writer's.
+	through uint64
+	highest map[string]uint64
+	// stuck has those that the store would not destroy.
+	stuck []string
+}
+
+func numberOf(bookmark string) (number uint64) {
+	_, _ = fmt.Sscanf(path.Base(bookmark), "%d.", &number) // Without a number, none is done.
+	return number
+}
+
+// bookmarks returns the store's, lowest first. No gateway's goes back, so one that has is a backup's. That may have been
+// copied while erasures went on, and then has documents from before its bookmark too.
+func (k *Keeper) bookmarks(ctx context.Context) (bookmarks []string, err error) {
+	var objects []blob.Object
+	for tries := 0; len(objects) == 0 && tries < 3; tries++ { // A listing may miss one that is being moved.
+		if objects, err = k.shelf.list(ctx, bookmarksFolder); err != nil {
+			return nil, err
 		}
 	}
+	p, wentBack := &k.progress, len(objects) == 0 && k.progress.through > 0
+	seen := map[string]uint64{}
+	for _, object := range objects {
+		bookmark, writer := path.Dir(object.Name)+"/", path.Base(object.Name)
+		if slices.Contains(p.stuck, bookmark) {
+			continue
+		}
+		highest, known := p.highest[writer]
+		wentBack = wentBack || numberOf(bookmark) < p.through && (!known || numberOf(bookmark) <= highest)
+		bookmarks, seen[writer] = append(bookmarks, bookmark), max(seen[writer], highest, numberOf(bookmark))
+	}
+	if maps.Copy(p.highest, seen); wentBack {
+		wake.Raise(k.putBack)
+	}
 	slices.Sort(bookmarks)
+	return slices.Compact(bookmarks), nil
+}
+
+// carryOutErasures goes on from the store's own bookmark. So a store that has gone back does them again, and so does
+// one whose ledger has gone back and now has another log. It returns where it began.
+func (k *Keeper) carryOutErasures(ctx context.Context) (from uint64, _ error) {
+	bookmarks, err := k.bookmarks(ctx)
+	if err != nil {
+		return 0, err
+	}
 	var last *ferryv1.Erasure
 	if len(bookmarks) > 0 {
-		_, _ = fmt.Sscanf(path.Base(bookmarks[0]), "%d.", &from) // Without a number, none is done.
+		from = numberOf(bookmarks[0])
 	}
 	if from > 0 {
 		log, err := k.read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: from})
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		} else if len(log.Erasures) > 0 && bookmarkOf(log.Erasures[0]) == bookmarks[0] {
 			last = log.Erasures[0]
 		}
@@ -95,23 +125,23 @@ func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ err
 	for claimed := new(search); ; {
 		log, err := k.read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: last.GetNumber() + 1})
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 		if seen, err := k.store.look(ctx, false); seen == nil && log.LastErasure == 0 {
-			return 0, 0, err // A bookmark would mark a place that may not be the store.
+			return 0, err // A bookmark would mark a place that may not be the store.
 		}
 		k.health.behind.Store(log.LastErasure - min(log.LastErasure, last.GetNumber()))
 		if err := k.wipeAll(ctx, log.Erasures, claimed); err != nil {
-			return 0, 0, err
+			return 0, err
 		} else if len(log.Erasures) > 0 {
 			last = log.Erasures[len(log.Erasures)-1]
 		}
 		if err := k.moveBookmark(ctx, bookmarks, bookmarkOf(last)); err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 		if bookmarks = []string{bookmarkOf(last)}; last.GetNumber() >= log.LastErasure {
 			k.health.behind.Store(0)
-			return from, last.GetNumber(), nil
+			return from, nil
 		}
 	}
 }
@@ -119,11 +149,13 @@ func (k *Keeper) carryOutErasures(ctx context.Context) (from, done uint64, _ err
 // moveBookmark goes on past one that is held, as a hold on a whole bucket leaves.
 func (k *Keeper) moveBookmark(ctx context.Context, from []string, to string) error {
 	if !slices.Contains(from, to) {
-		if err := k.shelf.put(ctx, to+placeholder, nil); err != nil {
+		if err := k.shelf.put(ctx, to+k.name, nil); err != nil {
 			return err
 		}
+		k.progress.highest[k.name] = max(k.progress.highest[k.name], numberOf(to))
 	}
-	k.stuck = slices.DeleteFunc(slices.Concat(k.stuck, from), func(bookmark string) bool {
+	k.progress.through = numberOf(to)
+	k.progress.stuck = slices.DeleteFunc(slices.Concat(k.progress.stuck, from), func(bookmark string) bool {
 		return bookmark == to || k.shelf.destroy(ctx, bookmark) == nil
 	})
 	return nil

@@ -17,7 +17,7 @@ func TestOnlyTheLedgerAndGenerationThatOwnAStoreChangeIt(t *testing.T) {
 		r := newRig(t, first.dir)
 		r.store.network, r.ledger.generation = network, generation
 		r.ledger.erase(u.id)
-		_, _, err := r.carryOutErasures(t.Context())
+		_, err := r.carryOutErasures(t.Context())
 		return err
 	}
 	heir := newRig(t, first.dir)
@@ -51,7 +51,7 @@ func TestAStoreWithNoMarkIsTheFirstGenerations(t *testing.T) {
 // A peer's call can put documents in use before the store's disk has ever been mounted.
 func TestOnlyADocumentMarksANewPlace(t *testing.T) {
 	r := newRig(t, t.TempDir())
-	_, _, err := r.carryOutErasures(t.Context())
+	_, err := r.carryOutErasures(t.Context())
 	r.must(err)
 	_, err = r.store.try(t.Context())
 	r.must(err)

@@ -43,7 +43,7 @@ func TestA5ALoggedErasureOfAFoldersNameDestroysNothing(t *testing.T) {
 	for _, u := range []*upload{r.upload(), r.begin(document.Hash{1})} {
 		folder, _ := document.ParseID(u.folder)
 		r.ledger.erase(folder)
-		_, _, err := r.carryOutErasures(t.Context())
+		_, err := r.carryOutErasures(t.Context())
 		if r.must(err); !r.hasPart(u) {
 			t.Errorf("the folder of %v is destroyed", u.id)
 		}
@@ -78,7 +78,7 @@ func TestA5AnErasureThatCannotBeDoneHoldsUpNoOtherAndIsShown(t *testing.T) {
 		}
 		return nil
 	}
-	_, _, err := r.carryOutErasures(t.Context())
+	_, err := r.carryOutErasures(t.Context())
 	r.must(err)
 	for i, u := range uploads {
 		if r.hasPart(u) != (i == 0) {
@@ -97,7 +97,7 @@ func TestA5AnErasureThatCannotBeDoneHoldsUpNoOtherAndIsShown(t *testing.T) {
 func TestA5ABackupThatIsCopiedOverTheStoreIsErasedAgainWithNoRestart(t *testing.T) {
 	r, backup := newRig(t, t.TempDir()), filepath.Join(t.TempDir(), "backup")
 	carryOut := func() {
-		_, _, err := r.carryOutErasures(t.Context())
+		_, err := r.carryOutErasures(t.Context())
 		r.must(err)
 	}
 	u := r.upload()
@@ -116,7 +116,7 @@ func TestA5ABackupThatIsCopiedOverTheStoreIsErasedAgainWithNoRestart(t *testing.
 func TestA5AHeldBookmarkHoldsUpNoErasure(t *testing.T) {
 	r := newRig(t, t.TempDir())
 	uploads := []*upload{r.upload(), r.upload(), r.upload()}
-	_, _, err := r.carryOutErasures(t.Context())
+	_, err := r.carryOutErasures(t.Context())
 	r.must(err)
 	r.place.before = func(verb, name string) error {
 		if verb == "destroy" && name == bookmarkOf(nil) {
@@ -128,8 +128,32 @@ func TestA5AHeldBookmarkHoldsUpNoErasure(t *testing.T) {
 		r.ledger.erase(u.id)
 	}
 	for _, want := range []uint64{0, 3} {
-		if from, _, err := r.carryOutErasures(t.Context()); err != nil || from != want || r.hasPart(uploads[2]) {
+		if from, err := r.carryOutErasures(t.Context()); err != nil || from != want || r.hasPart(uploads[2]) {
 			t.Errorf("a pass begins at %d, not %d, and gets %v", from, want, err)
 		}
+	}
+}
+
+// A backup that was made while erasures went on may have a document from before its own bookmark.
+func TestA5ABookmarkThatGoesBackHasTheWholeLogCheckedAgain(t *testing.T) {
+	r, backup := newRig(t, t.TempDir()), filepath.Join(t.TempDir(), "backup")
+	other, bookmarks := newRig(t, r.dir), filepath.Join(r.dir, "port", bookmarksFolder)
+	other.Keeper.gateway = r.ledger
+	eraseOne := func(gateways ...*rig) {
+		r.ledger.erase(r.upload().id)
+		for _, gateway := range gateways {
+			_, err := gateway.carryOutErasures(t.Context())
+			r.must(err)
+		}
+	}
+	eraseOne(other, r)
+	r.must(os.CopyFS(backup, os.DirFS(bookmarks)))
+	eraseOne(r, other)
+	if eraseOne(other, r); len(r.putBack)+len(other.putBack) > 0 {
+		t.Fatal("two gateways take each other's work for a backup")
+	}
+	r.must(os.CopyFS(bookmarks, os.DirFS(backup)))
+	if eraseOne(r); len(r.putBack) == 0 {
+		t.Error("while erasures go on, the backup is not noticed")
 	}
 }
