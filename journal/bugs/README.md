@@ -25,6 +25,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-show-forgets-a-final-change](admin-show-forgets-a-final-change.md): A command believed a liar and a node that was cut off.
 - [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
 - [alerts-page-for-old-calls](alerts-page-for-old-calls.md): A restart or a missed scrape paged for old or quick calls.
+- [already-so-beside-a-contrary-change](already-so-beside-a-contrary-change.md): Commands said "already so" while a contrary change waited.
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
@@ -42,6 +43,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [app-without-the-vote-can-be-stopped](app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [approved-commands-never-finish](approved-commands-never-finish.md): Approved commands never finished.
+- [approved-rekey-says-already-so](approved-rekey-says-already-so.md): A `rekey` that was approved said that it had changed nothing.
 - [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
 - [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
@@ -339,6 +341,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
 - [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
+- [late-drop-calls-nothing-off](late-drop-calls-nothing-off.md): A drop that was approved too late reported success.
 - [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
@@ -358,6 +361,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
 - [login-outlasts-what-signed-it](login-outlasts-what-signed-it.md): A login outlasted the authority or key that signed it.
+- [lone-adapter-off-loopback](lone-adapter-off-loopback.md): A member could run on one adapter, and believed it.
 - [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
 - [lone-node-deletes-the-second-copy](lone-node-deletes-the-second-copy.md): A lone node deleted the second copy of its history.
 - [lone-node-serves-false-history](lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
@@ -464,6 +468,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-hung-node-delays-every-record](one-hung-node-delays-every-record.md): One hung node delayed every record.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
+- [one-lost-block-ends-all-backups](one-lost-block-ends-all-backups.md): One lost block ended all backups.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
 - [one-node-chooses-the-call-to-skip](one-node-chooses-the-call-to-skip.md): One node chose the call that the admin skipped.
 - [one-node-destroys-archived-history](one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
@@ -857,6 +862,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-senders-of-one-key](two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
+- [two-wrong-settlements-split-a-deal](two-wrong-settlements-split-a-deal.md): Two wrong settlements split a deal.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unapplied-settlement-halts-a-ledger](unapplied-settlement-halts-a-ledger.md): A settlement that was never applied let one node halt a ledger.
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
@@ -883,10 +889,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
 - [varying-round-trips-keep-runs-short](varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
+- [verdict-shows-an-empty-payload](verdict-shows-an-empty-payload.md): `verify` showed an empty payload that the proof did not hold.
 - [verify-accepts-an-abandoned-history](verify-accepts-an-abandoned-history.md): With a flag, `verify` accepted a proof from an abandoned history.
 - [verify-confirms-forged-time](verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-passes-over-its-settlement-file](verify-passes-over-its-settlement-file.md): `verify --settlement` passed with a file that did not exist.
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
+- [verify-proves-what-a-chain-gave-up](verify-proves-what-a-chain-gave-up.md): `verify` proved a call that its Cosmos chain had given up.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
 - [verify-vouches-for-another-key](verify-vouches-for-another-key.md): `verify --settlement` vouched for another call than the one that was signed for.

@@ -75,8 +75,8 @@ func numberOf(bookmark string) (number uint64) {
 	return number
 }
 
-// bookmarks returns the store's, lowest first. No gateway's goes back, so one that has is a backup's. That may have been
-// copied while erasures went on, and then has documents from before its bookmark too.
+// bookmarks returns the store's, lowest first. No gateway's goes back, so one that has is a backup's. That may have
+// been copied while erasures went on, and then has documents from before its bookmark too.
 func (k *Keeper) bookmarks(ctx context.Context) (bookmarks []string, err error) {
 	var objects []blob.Object
 	for tries := 0; len(objects) == 0 && tries < 3; tries++ { // A listing may miss one that is being moved.

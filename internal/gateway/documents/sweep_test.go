@@ -24,7 +24,7 @@ func TestNoOneClockEndsAnUploadsDay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, t.TempDir())
 			whole, cut := r.upload(), r.begin(document.Hash{1})
-			r.age(twoDays)
+			r.age()
 			r.ledger.behind, r.place.behind = c.ledgerBehind, c.storeBehind
 			if r.sweep(); r.hasPart(whole) == c.swept || r.hasPart(cut) == c.swept {
 				t.Errorf("the whole upload is there: %v, and the cut one: %v", r.hasPart(whole), r.hasPart(cut))
@@ -36,10 +36,10 @@ func TestNoOneClockEndsAnUploadsDay(t *testing.T) {
 func TestAStoresClockThatWasBehindDoesNotAgeAnUpload(t *testing.T) {
 	r := newRig(t, t.TempDir())
 	u := r.upload()
-	r.age(twoDays)
+	r.age()
 	_, err := r.date(t.Context(), "echo", u.folder)
 	r.must(err)
-	r.age(twoDays)
+	r.age()
 	if r.sweep(); !r.hasPart(u) {
 		t.Error("it is swept")
 	}

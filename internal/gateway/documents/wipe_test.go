@@ -138,7 +138,7 @@ func TestA5AHeldBookmarkHoldsUpNoErasure(t *testing.T) {
 func TestA5ABookmarkThatGoesBackHasTheWholeLogCheckedAgain(t *testing.T) {
 	r, backup := newRig(t, t.TempDir()), filepath.Join(t.TempDir(), "backup")
 	other, bookmarks := newRig(t, r.dir), filepath.Join(r.dir, "port", bookmarksFolder)
-	other.Keeper.gateway = r.ledger
+	other.gateway = r.ledger
 	eraseOne := func(gateways ...*rig) {
 		r.ledger.erase(r.upload().id)
 		for _, gateway := range gateways {

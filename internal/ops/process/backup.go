@@ -40,7 +40,9 @@ func Backup(
 	if err := checkBackupDir(cfg, local); err != nil {
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}
-	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) { fillFromArchive(ctx, p, blocks) })
+	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store, isLost func(uint64) bool) {
+		fillFromArchive(ctx, p, blocks, isLost)
+	})
 	if err == nil {
 		p.learnMembers(copied.Registry)
 		err = backUpSightings(ctx, p, dir)
@@ -70,7 +72,7 @@ func checkBackupDir(cfg comet.Config, local []*process) error {
 
 // fillFromArchive adds the old blocks that the archive has, since the nodes may have let go of them. It leaves the rest
 // to the nodes, as it does all of them if it cannot read the archive.
-func fillFromArchive(ctx context.Context, p *process, blocks *store.Store) {
+func fillFromArchive(ctx context.Context, p *process, blocks *store.Store, isLost func(height uint64) bool) {
 	config, err := historyOf(p)
 	if err == nil && config.Archive == nil {
 		return
@@ -85,7 +87,11 @@ func fillFromArchive(ctx context.Context, p *process, blocks *store.Store) {
 	}
 	defer past.Close()
 	for first, last, found := blocks.Gap(); found; first, last, found = blocks.Gap() {
-		if records := past.Found(ctx, first, last); len(records) == 0 || blocks.Backfill(records) != nil {
+		records := past.Found(ctx, first, last)
+		if len(records) == 0 && isLost(first) {
+			records = append(records, store.Hole(first))
+		}
+		if len(records) == 0 || blocks.Backfill(records) != nil {
 			return
 		}
 	}
