@@ -27,3 +27,6 @@ Keys therefore wait for a minute, which covers a slow peer and not one that is a
 - After a cold start, a call to a peer that is down is refused, where it used to be saved and wait. `ferry proceed` ends that.
 - While any peer is down, look-ups of unknown keys, withdrawals and cancellations fail for the first minute. A PostgreSQL connector starts that much later.
 - A ledger whose peers are all down waits for one.
+
+Three tests booted a ledger while its only peer was down, and two then saved a call to that peer, which is exactly what must no longer happen. Each now has a third member. The ledger must still boot with no command while one is down, and must carry a call to the other meanwhile.
+A fourth showed by such a boot that an upgrade had fenced its ledger, and now checks that the start waits for one member and not for all.

@@ -42,7 +42,7 @@ func (c *cluster) unpack(name string) image {
 	return image{filepath.Join(bundle, "rootfs"), append(config.Process.Env, config.Process.Args...)}
 }
 
-// found makes the member port for the cluster, and the member bank, which it starts on this machine.
+// found makes the member port for the cluster, and the members bank and mint, which it starts on this machine.
 func found(o *testnet.Operator) (port *testnet.Operator) {
 	bucket, err := buckettest.Start(o.TempDir(), "127.0.0.1:0")
 	o.Must(err)
@@ -55,12 +55,14 @@ func found(o *testnet.Operator) (port *testnet.Operator) {
 	port = &testnet.Operator{TB: o.TB, Layout: netfile.In(o.TempDir())}
 	port.OK("member", "init", "port", "--engine", "comet", "--gateways", "2", "--relays", "1", "--base-port", "7000",
 		"--hosts", strings.Join(hosts, ","), "--archive", bucket.URL)
-	o.OK(append([]string{"member", "init", "bank", "--relays", "0"}, testnet.Quick...)...)
+	for _, name := range []string{"bank", "mint"} {
+		o.OK(append([]string{"member", "init", name, "--relays", "0"}, testnet.Quick...)...)
+	}
 	for _, member := range []*testnet.Operator{port, o} {
 		member.OK("member", "assemble", filepath.Join(port.Layout.Dir, "port.member.toml"),
-			filepath.Join(o.Layout.Dir, "bank.member.toml"))
+			filepath.Join(o.Layout.Dir, "bank.member.toml"), filepath.Join(o.Layout.Dir, "mint.member.toml"))
 	}
-	o.Start("bank.node0", "bank.gateway0")
+	o.Start("bank.node0", "bank.gateway0", "mint.node0", "mint.gateway0")
 	return port
 }
 
@@ -142,10 +144,11 @@ func TestTheChartRunsAMemberThroughAnUpgradeARotationAndTheLossOfEveryPod(t *tes
 	port.Eventually("call port/echo bank/echo --key second", "executed")
 	rotateIntoSigners()
 
-	t.Log("every pod is lost while the other member is down")
+	t.Log("every pod is lost while another member is down")
 	bank.Stop("bank.node0")
 	k.run("kubectl delete pods --all")
 	k.awaitAllReady()
+	port.Eventually("call port/echo mint/echo --key meanwhile", "executed")
 	bank.Start("bank.node0")
 	port.Eventually("call port/echo bank/echo --key third", "executed")
 	port.Expect("calls port/echo", 0, "first", "second", "third")

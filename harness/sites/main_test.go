@@ -70,7 +70,7 @@ type world struct {
 	saved string
 }
 
-func start(t *testing.T, change func(port *netfile.LedgerPlan)) *world {
+func start(t *testing.T, change func(port *netfile.LedgerPlan), others ...netfile.LedgerPlan) *world {
 	turn.Wait(t, 12)
 	books := [2]string{"books", "books"}
 	port, bank := testnet.Ledger("port", books), testnet.Ledger("bank", books)
@@ -82,7 +82,7 @@ func start(t *testing.T, change func(port *netfile.LedgerPlan)) *world {
 	t.Cleanup(w.LogOnFailure)
 	var err error
 	w.Network, err = netfile.Generate(w.Layout,
-		netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{port, bank}, Relays: 2})
+		netfile.Plan{Name: "test", Ledgers: append([]netfile.LedgerPlan{port, bank}, others...), Relays: 2})
 	w.Must(err)
 	w.copy(w.Layout.Keys, w.saved)
 	w.Start()

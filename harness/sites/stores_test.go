@@ -12,10 +12,11 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // withOwnStores starts port with a bucket for each node. The first node's hangs once lost is set.
-func withOwnStores(t *testing.T) (w *world, stores []string, lost *atomic.Bool) {
+func withOwnStores(t *testing.T, others ...netfile.LedgerPlan) (w *world, stores []string, lost *atomic.Bool) {
 	lost = new(atomic.Bool)
 	for i, node := range portNodes {
 		stores = append(stores, node+"="+frontedBucket(t, func(r *http.Request) {
@@ -25,7 +26,8 @@ func withOwnStores(t *testing.T) (w *world, stores []string, lost *atomic.Bool) 
 			}
 		}))
 	}
-	w = start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = strings.Join(stores, ","), true })
+	w = start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = strings.Join(stores, ","), true },
+		others...)
 	return w, stores, lost
 }
 
@@ -37,7 +39,7 @@ func (w *world) replaceStores(before, after []string) {
 
 func TestALedgerWithAStoreForEachNodeLosesOneUnderLoadAndNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	w, _, lost := withOwnStores(t)
+	w, _, lost := withOwnStores(t, testnet.Ledger("mint"))
 	out, in := w.flow("port", "bank", *burst), w.flow("bank", "port", *burst)
 	w.Until("there is a checkpoint", func() bool {
 		return w.Metric("port.node1", "ferry_offsite_checkpoint_height") > 0
@@ -57,7 +59,7 @@ func TestALedgerWithAStoreForEachNodeLosesOneUnderLoadAndNeedsNoOperator(t *test
 	w.Stop("bank.node0")
 	w.cutPower()
 	w.startPort()
-	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
+	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
 	w.Start()
 	out.moves(*burst)
 	out.check()

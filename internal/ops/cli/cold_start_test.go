@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -296,4 +297,26 @@ func TestAWarmStartNeedsNoOtherLedger(t *testing.T) {
 	reboot(o, "port")
 	o.Start(port[0])
 	o.Succeeds("call port/echo customs/echo --detach --key next", "saved")
+}
+
+// Its kit may be older than every other member, so only the machine that has just made it knows that it is new.
+func TestASoleLedgerBeginsUnaskedOnlyWhereItWasJustMade(t *testing.T) {
+	t.Parallel()
+	for _, engine := range []string{"sim", "comet"} {
+		for _, booted := range []bool{false, true} {
+			t.Run(fmt.Sprint(engine, " booted ", booted), func(t *testing.T) {
+				o := testnet.New(t)
+				t.Cleanup(o.LogOnFailure)
+				o.Expect("init --ledgers port --validators 1 --block-ms 100 --relays 1 --engine "+engine, 0)
+				if booted {
+					reboot(o, "port")
+				}
+				if o.Start(); booted {
+					o.Eventually("doctor", "it knows of no member")
+					o.Succeeds("proceed port")
+				}
+				o.Succeeds("admin show port")
+			})
+		}
+	}
 }
