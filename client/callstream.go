@@ -145,7 +145,7 @@ func (c *callStream) receive(ctx context.Context) error {
 			return err
 		}
 		c.pace.Learn(time.Now(), res.Plan)
-		if slices.ContainsFunc(res.Answers, badToken) && c.client.credentials.renewedSince(ctx, c.attempt) {
+		if slices.ContainsFunc(res.Answers, badToken) && c.client.renew(ctx, c.attempt) {
 			return errRenewed
 		}
 		if err := c.settle(res.Answers); err != nil {

@@ -67,6 +67,8 @@ type Client struct {
 	credentials credentials
 	// heard is the last block that the app has been told of.
 	heard atomic.Uint64
+	// blockPatience is for the next request that waits for a block, and follows how long the last one took.
+	blockPatience atomic.Int64
 
 	// ctx ends when the client is closed.
 	ctx   context.Context
@@ -184,7 +186,7 @@ func (c *Client) retryAt(ctx context.Context, gateways *failover.Set, try func(c
 			break
 		}
 		failure := failureOf(err)
-		if !c.credentials.mayRetry(ctx, a, err, failure) {
+		if !c.mayRetry(ctx, a, err, failure) {
 			return explain(err, failure)
 		}
 		last, patience = err, a.patience
@@ -208,11 +210,26 @@ func (c *Client) retryAt(ctx context.Context, gateways *failover.Set, try func(c
 	return context.Cause(ctx)
 }
 
-// ask is retry for a request that is safe to repeat.
+// awaitBlock is retry for a request that is answered with a block. It begins with the patience that the last one
+// needed, since an attempt that is given up on a slow ledger has only lost time.
+func (c *Client) awaitBlock(ctx context.Context, try func(context.Context, *attempt) error) error {
+	return c.retry(ctx, func(ctx context.Context, a *attempt) error {
+		began := time.Now()
+		a.patience = max(a.patience, time.Duration(c.blockPatience.Load()))
+		a.silence.Reset(a.patience)
+		err := try(ctx, a)
+		if err == nil {
+			c.blockPatience.Store(int64(min(patienceSlack*time.Since(began), maxPatience)))
+		}
+		return err
+	})
+}
+
+// ask is awaitBlock for a request that is safe to repeat.
 func ask[Request, Response any](ctx context.Context, c *Client, req Request,
 	method func(service, context.Context, Request) (Response, error),
 ) (res Response, err error) {
-	err = c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
+	err = c.awaitBlock(ctx, func(ctx context.Context, a *attempt) (err error) {
 		res, err = method(a, ctx, req)
 		return err
 	})

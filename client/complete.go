@@ -19,10 +19,14 @@ func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*f
 	if err := c.checkAttaching(ctx, req.Pair.GetTo(), req.Attachments); err != nil {
 		return nil, err
 	}
+	if len(req.Attachments) > 1 {
+		req = proto.CloneOf(req)
+		req.Attachments = distinct(req.Attachments)
+	}
 	var before *ferryv1.InfoResponse
 	var res *ferryv1.CompleteResponse
 	var attempts doubt
-	err := c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
+	err := c.awaitBlock(ctx, func(ctx context.Context, a *attempt) (err error) {
 		if !attempts.unanswered {
 			if before, err = a.Info(ctx, &ferryv1.InfoRequest{}); err != nil {
 				return err

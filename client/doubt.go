@@ -39,7 +39,7 @@ func (d *doubt) note(err error) error {
 
 func neverConnected(err error) bool {
 	failed, ok := errors.AsType[*net.OpError](err)
-	return ok && failed.Op == "dial" || errors.Is(err, errNoToken)
+	return ok && failed.Op == "dial" || errors.Is(err, errNoToken) || unsendable(err)
 }
 
 // qualify keeps an error from passing for a no while an attempt is unanswered.

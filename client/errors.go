@@ -85,12 +85,21 @@ func failureOf(err error) *ferryv1.Failure {
 	return nil
 }
 
+// unsendable reports whether a request has a string that is not UTF-8, which therefore never left.
+func unsendable(err error) bool {
+	_, is := errors.AsType[interface {
+		error
+		InvalidUTF8() bool
+	}](err)
+	return is
+}
+
 // transient reports whether the same request may succeed later or elsewhere.
 func transient(err error, failure *ferryv1.Failure) bool {
 	if failure != nil {
 		return failure.Retry == ferryv1.Retry_RETRY_SAME_KEY
 	}
-	if _, ok := errors.AsType[halt](err); ok {
+	if _, ok := errors.AsType[halt](err); ok || unsendable(err) {
 		return false
 	}
 	// A broken connection shows up under many codes, invalid argument among them. Only these two say
@@ -115,6 +124,9 @@ func explain(err error, failure *ferryv1.Failure) error {
 	}
 	if own, ok := errors.AsType[halt](err); ok {
 		return own.error
+	}
+	if unsendable(err) {
+		return &Refusal{Cause: ferryv1.Cause_CAUSE_INVALID, Message: "a key, name or text of the request is not UTF-8"}
 	}
 	return err
 }

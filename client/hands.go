@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/hand"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -114,10 +114,10 @@ func (w *work) unfinished() (runs []*ferryv1.UnfinishedRun) {
 	return runs
 }
 
-func (w *work) setInVote(j *job, since time.Time) {
+func (w *work) setInVote(j *job, clock *hand.Clock) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	j.inVote = since
+	j.inVote = clock
 }
 
 // listHands returns the runs that Vote has. A job that has a hand may still be waiting for Commit.
@@ -126,8 +126,8 @@ func (w *work) listHands() *ferryv1.Hands {
 	defer w.mu.Unlock()
 	hands := new(ferryv1.Hands)
 	for _, j := range w.inHand {
-		if !j.inVote.IsZero() {
-			heldMs := uint64(time.Since(j.inVote).Milliseconds())
+		if j.inVote != nil {
+			heldMs := uint64(j.inVote.Held().Milliseconds())
 			hands.Runs = append(hands.Runs, &ferryv1.RunInHand{Pair: j.Pair, Index: j.first, HeldMs: heldMs})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/hand"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -25,8 +26,9 @@ type job struct {
 	*ferryv1.Run
 	pair        pairName
 	first, last uint64
-	// inVote is when Vote got the run, or zero while it does not have it.
-	came, inVote time.Time
+	came        time.Time
+	// inVote is set while Vote has the run.
+	inVote *hand.Clock
 	// number is its place among all the runs that have come.
 	number uint64
 	// ctx ends when the run is void or has its votes, and voted says which.
@@ -246,9 +248,10 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	if j.Early {
 		part.Round ^= txn.EarlyMark // Only the ballot needs that, and a handler may compare rounds.
 	}
-	w.setInVote(j, time.Now())
+	ctx, clock := hand.Start(ctx)
+	w.setInVote(j, clock)
 	w.handle(func() { votes, err = w.Vote(ctx, part) })
-	w.setInVote(j, time.Time{})
+	w.setInVote(j, nil)
 	if err == nil && (len(votes) == 0 || len(votes) > len(part.Offers)) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(part.Offers))
 	}
@@ -292,8 +295,9 @@ func (w *work) reserve(j *job, offers []*ferryv1.Offer, votes []Vote) []*ferryv1
 		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])
 		cast[i] = &ferryv1.Vote{
 			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
-			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil, Attachments: idsOf(v.Attachments),
+			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil,
 		}
+		attachTo(cast[i], v.Attachments)
 	}
 	return cast
 }

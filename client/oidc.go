@@ -33,8 +33,9 @@ const (
 	renewEvery = 500 * time.Millisecond
 )
 
-// TokenSource returns a source that renews its token once half of its life has passed. No request waits for the issuer
-// while there is a good token. It asks for the first at once, and fails if the issuer refuses, but not if it is down.
+// TokenSource returns a source that renews its token once half of its life has passed, or a gateway has refused it. No
+// request waits for the issuer while there is a good token. It asks for the first at once, and fails if the issuer
+// refuses, but not if it is down.
 func (o OIDC) TokenSource(ctx context.Context) (func(context.Context) (string, error), error) {
 	if err := issuers.CheckURL(o.Issuer); err != nil {
 		return nil, err
@@ -58,6 +59,8 @@ type renewer struct {
 	mu           sync.Mutex
 	token        string
 	renewAt, end time.Time
+	// restUntil is the soonest that the issuer is asked again.
+	restUntil time.Time
 	// asked is closed when the latest request has ended, with err.
 	asked  chan struct{}
 	asking bool
@@ -67,11 +70,12 @@ type renewer struct {
 func (r *renewer) get(ctx context.Context) (string, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.asking && time.Now().After(r.renewAt) {
+	refused := ctx.Value(refusedKey{}) == any(r.token)
+	if !r.asking && time.Now().After(r.restUntil) && (refused || time.Now().After(r.renewAt)) {
 		r.asking, r.asked = true, make(chan struct{})
 		go r.renew()
 	}
-	if asked := r.asked; r.asking && time.Now().After(r.end) {
+	if asked := r.asked; r.asking && (refused || time.Now().After(r.end)) {
 		r.mu.Unlock()
 		select {
 		case <-asked:
@@ -82,7 +86,7 @@ func (r *renewer) get(ctx context.Context) (string, error) {
 			return "", context.Cause(ctx)
 		}
 	}
-	if r.err != nil && time.Now().After(r.end) {
+	if r.err != nil && (refused || time.Now().After(r.end)) {
 		return "", fmt.Errorf("issuer %s: %w", r.Issuer, r.err)
 	}
 	return r.token, nil
@@ -94,14 +98,14 @@ func (r *renewer) renew() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer close(r.asked)
-	if r.asking, r.err, r.renewAt = false, err, time.Now().Round(0).Add(renewEvery); err != nil {
+	if r.asking, r.err, r.restUntil = false, err, time.Now().Round(0).Add(renewEvery); err != nil {
 		return
 	}
 	life := usualTokenLife
 	if !token.Expiry.IsZero() {
 		life = time.Until(token.Expiry)
 	}
-	r.token, r.end, r.renewAt = token.AccessToken, began.Add(life), began.Add(max(life/2, renewEvery))
+	r.token, r.end, r.renewAt = token.AccessToken, began.Add(life), began.Add(life/2)
 }
 
 func (r *renewer) ask(ctx context.Context) (*oauth2.Token, error) {

@@ -30,3 +30,21 @@ func TestPatienceGrowsToAnyLedgersFinality(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAClientsFirstRequestToASlowLedgerIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := failover.Link{GatewayServiceClient: slowlyFinal{}}
+		c := &Client{ctx: t.Context(), patience: defaultPatience, gateways: failover.NewSet(link)}
+		var took time.Duration
+		for range 2 {
+			began := time.Now()
+			if _, err := c.Withdraw(t.Context(), "", "k"); err != nil {
+				t.Fatal(err)
+			}
+			took = time.Since(began)
+		}
+		if took != time.Hour {
+			t.Errorf("the ledger takes an hour, and the second request took %v", took)
+		}
+	})
+}

@@ -82,7 +82,8 @@ type Vote struct {
 	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
-	// Attachments go with the result of a call that is executed. Upload them first, or the call fails.
+	// Attachments go with the result of a call that is executed, each once. Upload them first, or the call fails. So
+	// does one that is deferred or prepared with any, or has over 16.
 	Attachments []*Attachment
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
 	// call's decision, before the call is offered again, when its early offer is void, or when Work returns. With a

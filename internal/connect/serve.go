@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// Hands is how many pairs a connector usually votes on at once. A call's stall limit runs while its pair has a
-	// hand, so many more hands than connections would stall the calls of a service that is only slow.
+	// Hands is how many pairs a connector usually votes on at once.
 	Hands = 256
 	// mostHands is all that a gateway allows.
 	mostHands = 4096

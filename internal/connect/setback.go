@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/hand"
 )
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
@@ -58,8 +60,10 @@ type Setback struct {
 
 // Try runs a step that needs a connection, and tells it how many pairs want each of those that it could have had.
 func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err error) {
+	resume := func() {}
 	timed := func(retrying int) error {
 		return s.Retries.all.with(ctx, func(crowd int) error {
+			resume()
 			began := time.Now()
 			defer func() { s.hung, s.missed = time.Since(began) > longestPause, false }()
 			return step(max(crowd, retrying))
@@ -73,6 +77,8 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 		s.hung, s.missed = false, true // A pair that gets no turn here must not stay here.
 		err = s.Retries.hung.with(ctx, again)
 	case s.Last == "":
+		resume = hand.Pause(ctx) // A call is not to blame for its wait behind others.
+		defer resume()
 		err = timed(1)
 	case s.missed:
 		err = s.Retries.missed.with(ctx, again)

@@ -106,7 +106,7 @@ func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	g.documents.Wake()
 	for hash, old := range before {
 		if t := next.grants[hash]; t == nil && expired[hash] {
-			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")))
+			old.close(errExpired)
 		} else if t == nil {
 			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has been revoked")))
 		} else if t != old {

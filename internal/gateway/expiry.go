@@ -1,12 +1,33 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/registry"
 )
+
+// errExpired ends a token's requests at the expiry that the gateway knows of, which a later block may have moved.
+var errExpired = cause.Error(cause.Unavailable("the token's expiry has changed; send the request again"))
+
+// judgeExpiry has a request that ended so told what a new one would be, if that would be refused.
+func (g *gateway) judgeExpiry(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		err := next(ctx, spec, stream)
+		if errors.Is(err, errExpired) {
+			if _, failure := g.authenticate(ctx); failure != nil {
+				return cause.Error(failure)
+			}
+		}
+		return err
+	}
+}
 
 // expiry installs a registry without the tokens that have expired, and again whenever another does.
 type expiry struct {

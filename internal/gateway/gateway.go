@@ -170,7 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: log, Metrics: cfg.Metrics,
 	})
 
-	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
+	services := connect.NewServer(g.judgeExpiry, g.admit, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 	ferryv1connect.RegisterDocumentServiceHandler(services, g.documents)
 

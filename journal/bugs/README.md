@@ -64,6 +64,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-obeys-a-former-admin](backup-obeys-a-former-admin.md): A backup obeyed an admin who had since been replaced.
 - [backup-over-the-store-keeps-erased-documents](backup-over-the-store-keeps-erased-documents.md): A backup that was copied over the store kept erased documents for a day.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
+- [bad-list-of-documents-ends-a-worker](bad-list-of-documents-ends-a-worker.md): One result's list of documents ended every copy of a worker, or held up its pair's completions.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [bare-mount-point-spoils-the-archive](bare-mount-point-spoils-the-archive.md): Six seconds of a bare mount point spoiled the archive.
 - [bare-mount-point-swallows-documents](bare-mount-point-swallows-documents.md): A dropped mount swallowed the documents of executed calls.
@@ -89,6 +90,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
+- [calls-stall-while-their-connector-waits](calls-stall-while-their-connector-waits.md): Calls stalled while their connector waited for a connection, or checked for a restore.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
@@ -105,6 +107,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [claim-in-capitals-is-the-subject](claim-in-capitals-is-the-subject.md): A claim named `Sub` passed for the subject.
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
+- [client-retries-a-key-that-is-not-utf-8](client-retries-a-key-that-is-not-utf-8.md): The Go client retried for ever a request that it could not encode.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
@@ -511,6 +514,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [proof-lacks-a-late-documents-salt](proof-lacks-a-late-documents-salt.md): A proof lacked the salt of a result's document that was on its way.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
 - [proposer-passes-by-the-ration-of-records](proposer-passes-by-the-ration-of-records.md): A proposer could pass by the ration on members' records.
+- [proxy-is-taken-for-its-gateway](proxy-is-taken-for-its-gateway.md): A client took a proxy's pings and its 404 for the gateway's.
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
 - [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
@@ -553,6 +557,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-erasure-takes-effect-later](refused-erasure-takes-effect-later.md): An erasure that was reported as refused took effect later.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
+- [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
 - [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
@@ -865,6 +870,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [waived-rollback-leaves-its-service-resting](waived-rollback-leaves-its-service-resting.md): A service rested on after its deal's `Rollback` was waived.
+- [waking-gateway-calls-an-extended-token-expired](waking-gateway-calls-an-extended-token-expired.md): A gateway that woke from a pause told streams that an extended token had expired.
 - [wants-swamp-the-gateway](wants-swamp-the-gateway.md): Documents that never came swamped the gateway.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
 - [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.

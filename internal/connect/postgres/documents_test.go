@@ -72,3 +72,25 @@ func TestRowsNameDocumentsOfCallsResultsAndLegs(t *testing.T) {
 	north.is("UPDATE ferry.calls SET attachments = NULL", "cannot be changed")
 	north.is("UPDATE ferry.calls SET result_attachments = NULL", "only the connector")
 }
+
+// The first completion has documents, which the ledger takes from no leg. The second lists one twice.
+func TestACompletionThatTheLedgerRefusesHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, ledger("north"), ledger("south"), ledger("east"))
+	b, east := open(n, "south"), open(n, "east")
+	for _, leg := range []*bank{b, east} {
+		leg.prefix("reserve", "RETURN ferry.defer();")
+		leg.connect()
+	}
+	paper, call := b.upload("receipt"), payment(0, "bob", 1)
+	leg := client.Leg{To: call.To, Payload: call.Payload}
+	b.send(client.Call{From: "bank", Legs: []client.Leg{leg, {To: "east/bank"}}})
+	b.becomes("SELECT count(*) FROM ferry.incoming WHERE pending", "1")
+	b.exec("SELECT ferry.complete(id, ferry.attach(ferry.accept(), $1)) FROM ferry.incoming", paper)
+	b.becomes(problems, "south/bank from north/bank lane 0 sending")
+	call.Long = true
+	ends := b.send(call)
+	b.becomes("SELECT pending FROM ferry.incoming WHERE index = 2", "true")
+	b.exec("SELECT ferry.complete(id, ferry.attach(ferry.accept(), $1, $1)) FROM ferry.incoming WHERE index = 2", paper)
+	ends("executed")
+}

@@ -196,3 +196,13 @@ func TestAProblemThatIsLockedHoldsUpNoOtherPair(t *testing.T) {
 	b.reconnect()
 	b.send(payment(0, "bob", 1))("executed")
 }
+
+// A check takes as long on a ledger with slow blocks.
+func TestACallDoesNotStallWhileItsCopyChecksForARestore(t *testing.T) {
+	b := south(t)
+	b.OK("admin", "service", "set", "south/bank", "--stall-limit", "5s")
+	b.exec(strings.Replace(b.show("SELECT pg_get_functiondef('ferry.note_open_calls'::regproc)"),
+		"BEGIN", "BEGIN PERFORM pg_sleep(10);", 1))
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,6 +182,9 @@ func (l *line) run(ctx context.Context) {
 		default:
 			growth = slowGrowth
 			l.fail(ctx, l.sending, err)
+		}
+		if isIncoming(l.name) || strings.HasSuffix(l.name, " cancels") {
+			growth = 0 // Completions and cancels have no order, so none waits for one that fails.
 		}
 	}
 }

@@ -2,6 +2,7 @@ package webhook_test
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,4 +42,29 @@ func TestANewCallDoesNotWaitForTheVerdictsOfABacklogThatExpired(t *testing.T) {
 		verdicts.Load() >= backlog {
 		t.Errorf("after %d verdicts, the new call ended as %v", verdicts.Load(), status)
 	}
+}
+
+func TestACallDoesNotStallWhileItWaitsForAConnectionW5(t *testing.T) {
+	t.Parallel()
+	const lanes, limit = 16, 5 * time.Second
+	d := newDesk(t)
+	d.OK("admin", "service", "set", "customs/desk", "--stall-limit", limit.String())
+	d.interfere(func(_ http.ResponseWriter, e *event) bool {
+		if e.Type == "call.offer" {
+			time.Sleep(2 * limit / lanes)
+		}
+		return false
+	})
+	d.start("hook", "--connections", "1")
+	port := d.Client("port")
+	var calling sync.WaitGroup
+	for lane := range uint8(lanes) {
+		calling.Go(func() {
+			status, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk", Lane: lane})
+			if status.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED {
+				t.Errorf("lane %d: %v, %v", lane, status.GetReason(), err)
+			}
+		})
+	}
+	calling.Wait()
 }

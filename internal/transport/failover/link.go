@@ -24,6 +24,8 @@ type Link struct {
 	ferryv1connect.GatewayServiceClient
 	Conn
 	Documents ferryv1connect.DocumentServiceClient
+	// Fronted says that the other end has proved no gateway's key, and so may be a proxy that answers for itself.
+	Fronted bool
 }
 
 // Conn is the part of an rpc.Client that a Set needs.
@@ -80,7 +82,8 @@ func (c Credentials) Dial(address string, key ed25519.PublicKey) (Link, error) {
 		return Link{}, fmt.Errorf("gateway %s: %w", address, err)
 	}
 	return Link{
-		ferryv1connect.NewGatewayServiceClient(conn.Client), conn, ferryv1connect.NewDocumentServiceClient(conn.Client),
+		GatewayServiceClient: ferryv1connect.NewGatewayServiceClient(conn.Client), Conn: conn,
+		Documents: ferryv1connect.NewDocumentServiceClient(conn.Client), Fronted: config.ByAuthority,
 	}, nil
 }
 

@@ -14,6 +14,8 @@ type probe struct {
 	// answers is closed when the stream fails.
 	answers chan bool
 	close   context.CancelFunc
+	// owed says that the last question's answer has not been received. Whoever receives it clears this.
+	owed bool
 }
 
 func openProbe(ctx context.Context, link Link) *probe {
@@ -23,8 +25,16 @@ func openProbe(ctx context.Context, link Link) *probe {
 	return p
 }
 
-// ask must not be called again until its answer has been received.
+// ask leaves a question open that is still unanswered. An answer that has come late does not pass for the next.
 func (p *probe) ask() <-chan bool {
+	if p.owed {
+		select {
+		case <-p.answers:
+		default:
+			return p.answers
+		}
+	}
+	p.owed = true
 	wake.Raise(p.asked)
 	return p.answers
 }

@@ -21,6 +21,8 @@ const never = 1000 * time.Hour
 type gateway struct {
 	Conn
 	delay, heardNs, responses atomic.Int64
+	// greets says that a proxy before it answers each new stream with some bytes of its own.
+	greets bool
 }
 
 func (g *gateway) Heard() time.Time { return time.Unix(0, g.heardNs.Load()) }
@@ -28,6 +30,9 @@ func (g *gateway) Heard() time.Time { return time.Unix(0, g.heardNs.Load()) }
 func (*gateway) Break() {}
 
 func (g *gateway) NewClientStream(ctx context.Context, _ connect.Spec) (connect.ClientStream, error) {
+	if g.greets {
+		g.heardNs.Store(time.Now().UnixNano())
+	}
 	return &stream{gateway: g, ctx: ctx}, nil
 }
 
@@ -55,7 +60,8 @@ func setOf(delays ...time.Duration) (*Set, []*gateway) {
 	for i, delay := range delays {
 		gateways[i] = &gateway{}
 		gateways[i].delay.Store(int64(delay))
-		links[i] = Link{ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateways[i])), gateways[i], nil}
+		links[i].GatewayServiceClient = ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateways[i]))
+		links[i].Conn = gateways[i]
 	}
 	return NewSet(links...), gateways
 }
@@ -148,4 +154,28 @@ func TestAnIdleAppSendsNoProbeUntilItHasWork(t *testing.T) {
 			t.Error("the app has had work for half a second, and is still at the gateway that hangs")
 		}
 	})
+}
+
+func TestAnIdleAppLeavesAHungGatewayWhoseProxyAnswersForIt(t *testing.T) {
+	for _, idle := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s, gateways := setOf(time.Millisecond, time.Millisecond)
+			s.links[0].Fronted, gateways[0].greets = true, true
+			ctx, visit := s.Visit(t.Context())
+			defer visit.End(nil)
+			go func() {
+				for wake.Sleep(ctx, 10*time.Millisecond) {
+					if time.Since(gateways[0].Heard()) >= pingAfter {
+						gateways[0].heardNs.Store(time.Now().UnixNano())
+					}
+				}
+			}()
+			if !wake.Sleep(ctx, idle) {
+				t.Fatal("the app has left a sound gateway")
+			}
+			if gateways[0].delay.Store(int64(never)); wake.Sleep(ctx, 2500*time.Millisecond) {
+				t.Errorf("after %v without work, the app stays at the gateway that hangs", idle)
+			}
+		})
+	}
 }
