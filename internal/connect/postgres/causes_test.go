@@ -230,14 +230,14 @@ func TestAPairIsFailingWhileItsNextOutcomesRowCannotBeAnswered(t *testing.T) {
 	b.becomes("SELECT ferry.is_failing('south/bank to north/echo lane 0')", "true")
 }
 
-func TestAFailingPairThatTheOperatorPassesOverHoldsUpNoOther(t *testing.T) {
+func TestAFailingPairThatTheOperatorPassesOverHoldsUpNoOtherOnceNothingIsMissing(t *testing.T) {
 	b := south(t)
 	b.prefix("settle", "IF NEW.key = 'bad' THEN RAISE 'never'; END IF;")
 	b.connect()
 	b.exec(insert("bad"))
 	b.becomes(problems, "south/bank to north/echo lane 0 applying")
 	backup := b.server.Backup()
-	b.exec(draw("north/echo"))
+	b.exec(insert("lost"))
 	b.becomes("SELECT count(*) FROM ferry.inbox", "2")
 	b.exec(`SET LOCAL ferry.event = 'later'; SET LOCAL ferry.keys = 0;
 		INSERT INTO ferry.calls (destination, lane) VALUES ('north/echo', 1)`)
@@ -250,6 +250,10 @@ func TestAFailingPairThatTheOperatorPassesOverHoldsUpNoOther(t *testing.T) {
 	b.is(executed, "")
 	b.is("SELECT ferry.pass_over('south/bank to north/echo lane 1')", "has no problem of applying or sending")
 	b.passOver("south/bank to north/echo lane 0")
+	b.becomes("DELETE FROM ferry.strays RETURNING true", "true")
+	b.Eventually("doctor", "call 2 of south/bank to north/echo lane 0 waits in ferry.inbox")
+	b.is(executed, "")
+	b.exec(insert("lost"))
 	b.becomes(executed, "other")
 	b.is("SELECT ferry.pass_over('south/bank to north/echo lane 0')", "is not replaying")
 	b.send(payment(0, "bob", 1))("executed")

@@ -71,7 +71,7 @@ func (t *term) voidEarly(ctx context.Context) error {
 	return err
 }
 
-// expiredEarly goes by the ledger's clock, which it reads only if some call is old.
+// expiredEarly goes by the slower of the database's clock and the ledger's, which it reads only if some call is old.
 func (t *term) expiredEarly(ctx context.Context) ([]earlyCall, error) {
 	const old = " FROM ferry.incoming WHERE destination = $1 AND early_at < now() - $2::interval"
 	var some bool
@@ -84,7 +84,7 @@ func (t *term) expiredEarly(ctx context.Context) ([]earlyCall, error) {
 		return nil, err
 	}
 	rows, _ := t.work.Query(ctx, "SELECT source, lane, index, early_at"+old+
-		" AND least(deadline, early_at + $3::interval) < $4 ORDER BY early_at LIMIT $5",
+		" AND least(deadline, early_at + $3::interval) < least($4, now()) ORDER BY early_at LIMIT $5",
 		t.Service, earlyPatience, longestWait, time.UnixMilli(info.TimeUnixMs), earlyAtOnce)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[earlyCall])
 }

@@ -206,3 +206,15 @@ func TestACallDoesNotStallWhileItsCopyChecksForARestore(t *testing.T) {
 	b.connect()
 	b.send(payment(0, "bob", 1))("executed")
 }
+
+func TestACopyIsAtWorkBeforeASlowLedgerHasBarredOldVotes(t *testing.T) {
+	t.Parallel()
+	slow := ledger("south")
+	slow.FinalityMS = 9000
+	slow.Services[0].StallLimitMS = 8000
+	b := open(testnet.Start(t, ledger("north"), slow), "south")
+	b.exec("INSERT INTO bank.accounts VALUES ('bob', 0)")
+	ends := b.send(payment(0, "bob", 1))
+	b.connect()
+	ends("executed")
+}

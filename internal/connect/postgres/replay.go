@@ -84,6 +84,6 @@ func (t *term) advise(s *connect.Setback, failure error) string {
 	if !t.replaying.Load() || s.Kind != "applying" && s.Kind != "sending" {
 		return failure.Error()
 	}
-	return fmt.Sprintf("%.600s; the replay waits until you mend this, or run SELECT ferry.pass_over('%s'), after "+
-		"which new calls may spend what it had paid", failure, strings.ReplaceAll(s.Pair, "'", "''"))
+	return fmt.Sprintf("%.600s; the replay waits until you mend this, or run SELECT ferry.pass_over('%s') to let "+
+		"other pairs' events go first", failure, strings.ReplaceAll(s.Pair, "'", "''"))
 }

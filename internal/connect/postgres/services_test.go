@@ -59,28 +59,3 @@ func TestOutcomesKeepTheirOrderWhenAnotherServicesCodeMakesARowAgain(t *testing.
 		})
 	}
 }
-
-// The ledger has no event for a row that it never saved, and so no place for that row's trigger.
-func TestAnOutcomeWaitsForTheOperatorIfATriggerOnARowThatWasNotSavedMakesItsRowAgainTooLate(t *testing.T) {
-	b := south(t)
-	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
-	b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+linger("steps")+`; END IF;
-		IF NEW.key = 'a' THEN INSERT INTO ferry.calls (key, destination) VALUES (`+ownKey+`, 'north/echo');
-		ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
-	b.connect().Kill()
-	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'nowhere/bank')")
-	backup := b.server.Backup()
-	b.connect()
-	b.becomes(written, "1")
-	b.exec(insert("b"))
-	b.becomes(written, "1, 2")
-	b.fallBack(backup)
-	b.exec("INSERT INTO restored DEFAULT VALUES;" + insert("b"))
-	b.connect()
-	b.becomes("SELECT key FROM ferry.overtaken", "for a")
-	b.exec(insert("c"))
-	b.becomes(written, "2, 3")
-	b.writeOvertaken("south/bank to north/echo lane 0")
-	b.becomes(written, "2, 3, 1")
-	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
-}

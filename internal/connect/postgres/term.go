@@ -23,6 +23,9 @@ const (
 	ownConnections = 3
 	// maxRun is about as many calls as ferry.vote_on reserves before it returns, which then share one durable commit.
 	maxRun = 512
+	// A copy joins once it has barred old votes, which would take it out again. On a slow ledger it joins after so long,
+	// since calls stall while no copy is at work. It casts no vote before its check in either case.
+	joinAfter = 2 * time.Second
 )
 
 // A term is a copy's work under one row of ferry.copies. It trusts nothing that an earlier term learned, since the
@@ -131,12 +134,15 @@ func (t *term) run(ctx context.Context) error {
 			ReadsAttachments: t.ReadsAttachments,
 		}
 		tasks.Go(func() error { t.watchEarly(ctx); return nil })
-		start(func() error {
+		barring, barred := context.WithTimeout(ctx, joinAfter)
+		tasks.Go(func() error {
 			if err := t.barVotes(ctx); err != nil {
-				return err
+				t.end(err)
 			}
-			return server.Run(ctx, t.client)
+			barred()
+			return nil
 		})
+		start(func() error { <-barring.Done(); return server.Run(ctx, t.client) })
 	}
 	t.Logger.Info("connected", "service", t.Service, "database", conn.Config().Database)
 	t.Ready(true)

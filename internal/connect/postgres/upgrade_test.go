@@ -14,10 +14,11 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// releasedSteps has the digests of the six steps that 3cac4e4d ran, and of the seven of 56d5d291.
+// releasedSteps has the digests of the six steps that 3cac4e4d ran, the seven of 56d5d291 and the eight of d3d813ff.
 var releasedSteps = map[int]string{
 	6: "50d1295bcb61152996c1dc1e62bc7300ca44fb05f9a2526b31f5a5cca41c28c1",
 	7: "3c829e607c6627ec806d5204ffb57aac9e3f4149752659aff51a3d3590f611b9",
+	8: "ce94b8df3238ea7d055b957dd7494eca724633391147e51466d85123553c3e96",
 }
 
 func (b *bank) installReleasedSchema(database string, steps int) {
@@ -78,18 +79,27 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 // The release before has taken a verdict whose reservation is lost, and a new call asks for the same money.
 func TestAnUpgradeInTheMiddleOfAReplayFinishesItFirst(t *testing.T) {
 	t.Parallel()
+	for _, steps := range []int{7, 8} {
+		t.Run(fmt.Sprint(steps), func(t *testing.T) { upgradeInAReplay(t, steps) })
+	}
+}
+
+func upgradeInAReplay(t *testing.T, steps int) {
+	t.Parallel()
 	plan := ledger("south")
 	plan.Rules = 6
 	b := &bank{Net: testnet.Start(t, ledger("north"), plan), name: "south"}
 	b.use(pgtest.New(t))
-	b.installReleasedSchema(b.server.Database(), 7)
+	b.installReleasedSchema(b.server.Database(), steps)
 	b.exec(readFile(t, "../../../examples/postgres/bank.sql"))
 	b.exec(`CREATE TABLE broken (); INSERT INTO broken DEFAULT VALUES;
 		INSERT INTO bank.accounts VALUES ('ann', 1000, 0), ('bob', 1000, 0);
 		INSERT INTO bank.peers VALUES ('north/echo');
 		SELECT ferry.enlist('old', 'south/bank', 'bank');
 		INSERT INTO ferry.cursors VALUES ('south/bank', 'outcomes', 1, 0, ''), ('south/bank', 'verdicts', 1, 0, '');
-		INSERT INTO ferry.explained VALUES ('south/bank to north/echo lane 0', 0, 0);
+		INSERT INTO ferry.explained
+		SELECT * FROM jsonb_populate_record(NULL::ferry.explained,
+			'{"pair": "south/bank to north/echo lane 0", "surveyed": 0, "checked": 0}');
 		SELECT bank.pay('bob', 'north/echo', '', 300);
 		SELECT ferry.enqueue(ARRAY[jsonb_populate_record(NULL::ferry.inbox, jsonb_build_object(
 			'pair', 'south/bank from east/bank lane 0', 'ordinal', 1, 'index', 1, 'verdict', 'executed', 'late', false,
