@@ -57,6 +57,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [sealing-ahead](sealing-ahead.md): why receipts waited behind a backlog, and how a source paces itself by its peer's acks.
 - [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
 - [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
+- [accounts-of-memory](accounts-of-memory.md): what bounds the blocks and answers that nodes and gateways hold for their clients.
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.
@@ -136,6 +137,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
+- [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
 - [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
@@ -249,3 +252,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [store-of-documents](store-of-documents.md): whose a store is, how parts are destroyed with no ledger and no clock, and why folders kept their names.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.
+- [a-compiler-that-errs](a-compiler-that-errs.md): seven faults of the WebAssembly compiler, the detours around them, and why rules 7 keep them.

@@ -12,6 +12,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [accepted-loss-excuses-a-later-order](accepted-loss-excuses-a-later-order.md): A loss that was accepted once excused a later order.
 - [accepted-loss-is-undone-by-the-gateway](accepted-loss-is-undone-by-the-gateway.md): A gateway stopped a ledger whose loss had been accepted.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
+- [activation-that-crosses-a-drop-halts-the-ledger](activation-that-crosses-a-drop-halts-the-ledger.md): An activation that crossed a drop halted its ledger.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
 - [adapter-never-leaves-a-rewound-idle-chain](adapter-never-leaves-a-rewound-idle-chain.md): An adapter never left an idle chain that had gone back.
@@ -58,6 +59,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backed-up-watermark-refused](backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
+- [backup-forgets-the-generation](backup-forgets-the-generation.md): A backup that was made with a kit alone had no generation, and was refused when needed.
 - [backup-from-before-a-vouch-gets-through](backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
 - [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
@@ -108,6 +110,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [client-retries-a-key-that-is-not-utf-8](client-retries-a-key-that-is-not-utf-8.md): The Go client retried for ever a request that it could not encode.
+- [client-stays-with-a-gateway-that-lost-its-store](client-stays-with-a-gateway-that-lost-its-store.md): Clients stayed with a gateway that had lost its store.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
@@ -126,6 +129,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
+- [corrected-clock-leaves-timers-unfired](corrected-clock-leaves-timers-unfired.md): A quiet ledger's timers stood still once its clock was put right.
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
 - [corrected-reseat-order-is-refused](corrected-reseat-order-is-refused.md): An order that was never carried out spoilt the next one.
@@ -135,6 +139,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cosmos-module-drops-attachments](cosmos-module-drops-attachments.md): A Cosmos module's call was executed without its documents.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
+- [cut-download-ends-a-restore](cut-download-ends-a-restore.md): One connection that was cut ended a restore, which then advised `--accept-loss`.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
 - [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
@@ -144,6 +149,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-block-waits-for-spares](damaged-block-waits-for-spares.md): A damaged block kept a new node waiting for spares that were off.
+- [damaged-compiled-code-changes-an-outcome](damaged-compiled-code-changes-an-outcome.md): A damaged file of compiled code changed an outcome.
 - [damaged-old-block-stops-ledger](damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
 - [damaged-rotation](damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
 - [damaged-runs-deletes-history](damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
@@ -225,6 +231,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-proof-crashes-the-adapters](false-proof-crashes-the-adapters.md): One false answer from a full node ended every adapter beside it.
 - [faltering-ledger-is-refused-as-overload](faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [far-votes-halt-the-ledger](far-votes-halt-the-ledger.md): A flood of one validator's votes halted or stalled its ledger.
+- [faulty-relays-take-all-loans](faulty-relays-take-all-loans.md): Two faulty relays stopped all of a member's documents.
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
@@ -266,6 +273,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
 - [held-call-passes-for-a-halt](held-call-passes-for-a-halt.md): A held call made its ledger look halted.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
+- [held-delivery-crowds-every-block](held-delivery-crowds-every-block.md): A dead peer's held call had other peers' calls refused.
 - [held-object-stops-later-erasures](held-object-stops-later-erasures.md): One held object stopped all later erasures.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
@@ -280,6 +288,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-member-stops-others-documents](hung-member-stops-others-documents.md): One member that hung stopped documents between two others.
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
@@ -309,6 +318,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [keyless-client-locks-out-relays](keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [kill-ends-a-rest-and-halts-the-ledger](kill-ends-a-rest-and-halts-the-ledger.md): Killing a node ended a rest, and halted its ledger for two minutes.
 - [killed-peer-forgets-later-blocks](killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lagging-gateway-hides-an-erasure](lagging-gateway-hides-an-erasure.md): A gateway that was behind could hide an erasure from the Go client.
 - [lagging-gateway-keeps-its-streams](lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
 - [lagging-gateway-obeys-a-revoked-token](lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
 - [lagging-spare-keeps-ledger-halted](lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
@@ -357,6 +367,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [long-round-trip-keeps-runs-of-one](long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
 - [long-state-key-halts-the-chain](long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [look-up-fails-while-nodes-differ-in-what-they-hold](look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
+- [look-ups-end-every-validator](look-ups-end-every-validator.md): One token's look-ups ended every validator.
 - [lost-invoices-stop-the-service](lost-invoices-stop-the-service.md): Many lost rows with the app's keys stopped their service.
 - [lost-pins-and-a-hole](lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lost-rows-entered-together-pay-twice](lost-rows-entered-together-pay-twice.md): Lost rows that were entered together paid twice.
@@ -369,6 +380,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
+- [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -386,6 +398,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
 - [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
@@ -394,6 +407,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-data-is-not-durable](moved-data-is-not-durable.md): A node built on files that had not reached its disk.
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
+- [narrow-link-stores-no-document](narrow-link-stores-no-document.md): Nothing was stored over a narrow link to the bucket.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
@@ -443,6 +457,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-gate-passes-for-a-quorum](one-gate-passes-for-a-quorum.md): One gate of a restored ledger passed for a quorum.
 - [one-gateways-clock-sweeps-fresh-uploads](one-gateways-clock-sweeps-fresh-uploads.md): One gateway's wrong clock swept fresh uploads.
+- [one-hung-node-delays-every-record](one-hung-node-delays-every-record.md): One hung node delayed every record.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
 - [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
@@ -461,8 +476,10 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
+- [one-token-fills-its-gateway](one-token-fills-its-gateway.md): One token could fill its gateway's memory, its connections and its link.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
+- [open-pairs-omit-a-waiting-outcome](open-pairs-omit-a-waiting-outcome.md): `ListOpenPairs` left out a deal whose callback waited.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
@@ -473,6 +490,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
+- [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An order that was given up made a settlement doubt a whole archive.
 - [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An overruled order makes a settlement doubt a whole archive.
 - [overruled-order-hides-another](overruled-order-hides-another.md): An overruled order hid another from a node.
 - [overruled-settlement-voids-the-next](overruled-settlement-voids-the-next.md): Overruling one settlement voided the next.
@@ -559,6 +577,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
 - [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
 - [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.
@@ -625,6 +644,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-from-a-backup-passes-a-lone-copy](restore-from-a-backup-passes-a-lone-copy.md): A restore from a backup passed over a lone copy of the next block.
+- [restore-goes-by-the-kits-members](restore-goes-by-the-kits-members.md): A restore from an old kit dropped what it kept for newer members, and did not hear them.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-heeds-a-disowned-block](restore-heeds-a-disowned-block.md): `restore` heeded a block that a vouch had disowned.
 - [restore-ignores-the-trace](restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
@@ -662,10 +682,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retiring-member-takes-a-results-document](retiring-member-takes-a-results-document.md): A member retired while its result's document was on its way.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [return-to-the-old-server-pays-twice](return-to-the-old-server-pays-twice.md): A return to the old server paid twice.
+- [returning-node-opens-later-spans-to-a-removed-node](returning-node-opens-later-spans-to-a-removed-node.md): A node that was away gave a removed node the keys of later spans.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [reused-order-revives-given-up-calls](reused-order-revives-given-up-calls.md): An order that is used again revives calls that a vouch gave up.
+- [reused-order-with-every-member-absent](reused-order-with-every-member-absent.md): With every member named as absent, an order could be used twice.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
+- [rival-block-lets-a-node-deny-a-call](rival-block-lets-a-node-deny-a-call.md): A node that had begun a rival block denied a saved call.
 - [rolled-back-call-hides-its-documents](rolled-back-call-hides-its-documents.md): A rolled-back call left documents that nobody was told of.
 - [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
 - [rotate-returns-while-retired-keys-count](rotate-returns-while-retired-keys-count.md): `rotate` returned while the retired keys still counted.
@@ -697,6 +720,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
 - [second-restore-empties-the-first](second-restore-empties-the-first.md): A second `restore` deleted the first one's copy, and the first reported success.
 - [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
+- [second-restore-spares-the-first](second-restore-spares-the-first.md): A second restore of the same data began the same generation, and so stopped nobody.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
 - [second-settlement-needs-a-guess](second-settlement-needs-a-guess.md): After one settlement, the others needed `--roll-back-rest`.
 - [sender-drops-a-calls-own-after](sender-drops-a-calls-own-after.md): A Sender dropped a call's own `After`.
@@ -734,6 +758,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
+- [since-cannot-skip-a-lost-block-in-a-copy](since-cannot-skip-a-lost-block-in-a-copy.md): `calls --since --from` failed on a lost block before that time.
 - [site-lost-during-a-move-of-the-archive](site-lost-during-a-move-of-the-archive.md): Neither place restored a ledger that was lost during a move of its archive.
 - [skip-hits-the-call-that-took-its-number](skip-hits-the-call-that-took-its-number.md): A skip hit the call that had taken its number.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
@@ -839,6 +864,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
 - [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
+- [unvouched-vote-ends-the-workers-stream](unvouched-vote-ends-the-workers-stream.md): A vote that the store could not vouch for ended its worker's stream.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
@@ -879,6 +905,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.
 - [webhook-without-its-file-misses-a-rollback](webhook-without-its-file-misses-a-rollback.md): A webhook connector without its file missed a rollback.
 - [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
+- [withdraw-denies-an-invocation](withdraw-denies-an-invocation.md): `Withdraw` denied an invocation that had succeeded.
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.

@@ -246,6 +246,9 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // Decided takes each block that the node has run, and the one before it, which must be attested and the store's last.
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
+	if k.generation.Rehearsal {
+		return // Its nodes write to no common place, so no checkpoint would get its signatures.
+	}
 	k.running.Store(&seat)
 	readers := k.Readers()
 	if !k.schedule.begin(seat.Root, readers, stored, next) {
@@ -264,8 +267,16 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 func (k *Keeper) Run(ctx context.Context) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
-	copying.Go(func() { k.keepMarks(ctx) })
-	copying.Go(func() { k.watchGate(ctx) })
+	copying.Go(func() {
+		// A node with no block may be a rehearsal's, which has yet to take its generation. So it writes only to sign.
+		for k.config.Store.Height() == 0 && wake.Sleep(ctx, retryAfter) {
+			continue
+		}
+		if ctx.Err() == nil {
+			copying.Go(func() { k.keepMarks(ctx) })
+			k.watchGate(ctx)
+		}
+	})
 	copying.Go(func() { k.finishDeparture(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {

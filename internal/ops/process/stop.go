@@ -55,23 +55,27 @@ type purpose struct {
 // newStopper writes nothing.
 func newStopper(ctx context.Context, p *process, why purpose, data comet.End) *Stopper {
 	s, cfg := &Stopper{node: p, purpose: why, left: data.Generation}, storedConfig(p)
-	if p.Ledger.Archive == "" {
-		s.doubt = errNoFence
-	} else if p.isAbsent(archiveName(p.Ledger)) {
+	if p.isAbsent(archiveName(p.Ledger)) {
 		s.doubt = errors.New("the archive was named as absent")
-	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
-		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite)
+	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil && cfg.History.Archive == nil {
+		s.doubt = errNoFence
+	} else if s.doubt == nil {
+		s.survey(ctx, &cfg, data)
 	}
 	return s
 }
 
 // survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
 // the same, since some of its validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isOffSite bool) {
+func (s *Stopper) survey(ctx context.Context, cfg *comet.Config, data comet.End) {
+	site, rules := cfg.Site(), uint32(0)
 	gated, errGated := site.Gated(ctx)
-	hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
-	// An empty node knows no rules, but only those that have a fence make gates.
-	isFenced := isOffSite && (hasRules || data.Height == 0 && len(gated) > 0)
+	if data.Height > 0 {
+		rules = data.Registry.InForce().Rules
+	} else if len(gated) > 0 {
+		rules = offsite.FenceRules // An empty node knows no rules, but only those that have a fence make gates.
+	}
+	isFenced := cfg.Fence(rules).IsFenced()
 	gates, isCovered, err := s.findQuorum(ctx, site, data, gated)
 	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
@@ -170,11 +174,17 @@ func (s *Stopper) StopAll(ctx context.Context) (again bool, _ error) {
 	return s.stop(ctx, func(Generation) bool { return false })
 }
 
-// toEnter returns the generation that the operator has named, or else the first from next on that is not stopped.
+// toEnter returns the generation that the operator has named, or else the first from next on that is neither stopped
+// nor begun by another recovery, whose name follows from the same data. Data that is in a generation passes that on.
 func (s *Stopper) toEnter(ctx context.Context, next, named Generation) (Generation, error) {
 	for ; s.site != nil; next.Number++ {
 		if stop, err := s.site.StopOf(ctx, next); stop == nil {
-			return next, err
+			if err != nil || !named.IsZero() || next == s.left {
+				return next, err
+			}
+			if gates, err := s.site.Gates(ctx, next); err != nil || gates.Seats == 0 {
+				return next, err
+			}
 		} else if !named.IsZero() {
 			return next, hint.Next(fmt.Errorf("generation %s is over: %w", named, stop),
 				"give the generation that the latest recovery printed, or leave out --generation to begin another")
