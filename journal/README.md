@@ -190,6 +190,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 - [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.
 - [known-restores](known-restores.md): how the connector proves a restore, and why only the operator passes over a failure.
+- [limits-of-a-replay](limits-of-a-replay.md): what a replay after a restore can put right, and what only the app can.
 - [late-proofs](late-proofs.md): barring a lost database's calls and votes before the check for a restore.
 - [webhook-contract](webhook-contract.md): what only a webhook's service can decide.
 

@@ -40,6 +40,8 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
   Now it sets the outcome aside as `overtaken`, until the operator has it written. So **the connector writes no outcome after a later one of its pair, unless the app has entered that row itself or the operator has asked.**
   The later outcome has still been written with the earlier row missing, as after any lost row.
 
+A [later look](limits-of-a-replay.md) found a place for the triggers on unsaved rows, and keeps new work waiting after a pass-over.
+
 ## pg_repack
 
 It rewrote the row of `ferry.home`, which then looked like a restored one. It skips tables with no key, so that table now has none. This was not tried with pg_repack itself.

@@ -8,6 +8,8 @@ Each of those also lost its first 10 s, since the client began every request wit
 **Fix.** A run's clock stops during a wait of Ferry's own making: for a connection on a first try, and for the check. The heartbeat's list of hands already tells the gateway each run's time, so no message changes.
 A request that waits for a block now begins with the patience that the last one needed.
 
+That was enough at 18 s of finality, but one call of 25 still stalled at 25 s: the copy joined only after `Disband`, and so showed no sign of work for two finalities. It now joins after 2 s at the latest.
+
 **Cost.** A call behind pairs that hang now waits for its turn, up to its deadline, where it used to stall.
 
-**Tests.** `TestACallDoesNotStallWhileItWaitsForAConnectionW5`, `TestACallDoesNotStallWhileItsCopyChecksForARestore` and `TestOnlyAClientsFirstRequestToASlowLedgerIsGivenUp`.
+**Tests.** `TestACallDoesNotStallWhileItWaitsForAConnectionW5`, `TestACallDoesNotStallWhileItsCopyChecksForARestore`, `TestACopyIsAtWorkBeforeASlowLedgerHasBarredOldVotes` and `TestOnlyAClientsFirstRequestToASlowLedgerIsGivenUp`.

@@ -1,0 +1,51 @@
+# What a replay can put right, and what it cannot
+
+[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is narrower, and two need knowledge that only the app has.
+
+## Money that is spent again after `ferry.pass_over`
+
+The statement did two things: it let later events go first, and it let the replay end. Only the second spends money twice.
+
+| Option | Judgement |
+|---|---|
+| Remove the statement | A trigger that needs a later outcome would stop its database for good. |
+| End the replay only once the event has succeeded | A trigger that had been failing before the restore has paid nothing, and would stop all other work. |
+| **End it once the event has succeeded, or the database lacks nothing that the ledger has** | Chosen. |
+
+A payment leaves a row, a reservation or a completion, and the ledger shows each one that is lost. If none is, the database looks just like one that was never restored and has a failing pair, beside which new work has always gone on.
+A lost row does not say who made it. So while an event is passed over, any stray holds the database until the operator has entered or deleted it. That is the cost.
+
+## Outcomes that are overtaken
+
+A lost row is made again too late if no block dates the code that made it. There were two kinds of such code, besides what the operator passes over.
+
+**A trigger on a row that was not saved.** Five remedies had been rejected, on the belief that the ledger knows nothing of such a row. That was wrong: the client withdraws a key before it reports a refusal, and a cancel does too.
+So a look-up tells such a row from a new one. A replay now sends it, which can make no call, and runs its triggers before it takes any row for lost. Each row that is truly new is marked by the copy that keeps it back, so that the replay knows when all have been looked up.
+
+That also closed a hole which nobody had listed. The replay used to end before such a trigger had run, so a new call could spend what it had paid.
+
+The first design queued such an outcome with the others of its pair. It would then wait behind the very outcome whose row its trigger is to make, so in a replay it has a queue of its own.
+Only a replay that a check has begun waits for look-ups. In one that another program's call begins later, a row may be in flight to a peer that is away, and would hold the database up.
+
+**A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
+
+| Option | Judgement |
+|---|---|
+| Hold the pair's later outcomes until `reserve` has run again | For an undecided call that is new work, and no record says whether the lost database had reserved it. It may spend what a held outcome's trigger had paid, which is worse than the disorder. |
+| Let the row leave only after its call's verdict | A call that was offered early may never arrive. One faulty caller could then stop a pair to a third member until a deadline of its choice. |
+| Recognize the maker by hashing each call's `id`, as a default key is drawn | It proves that the lost database had reserved that call, so it is safe. But it does nothing for the app's own keys. It needs offers during a replay, and all of the pair's earlier calls reserved out of the ledger's order. It is the one to try next. |
+
+## Books that differ from what the caller was told
+
+Take two histories. In one `reserve` drew the ticket 7 and wrote it in a table of the app's, and in the other it wrote 7 in another table. The backup, the payload and the ledger's result are the same in both. So nothing that Ferry can read says which rows to write, and only the app's code can make them from the result.
+Ferry gives `reserve` and `commit` that result, and reports any other. A completion from the app's own transaction is the same, without even code to run again.
+
+Ferry could stop the replay at each mismatch. That books nothing rightly, and a result with a time in it would stop every replay at every call.
+
+## The app's own writers
+
+A server that opens on a backup has, byte for byte, what one has that crashed just as the backup ended. Only the ledger can tell them apart, and the app may commit before any connector has asked it.
+So a guard in the database would have to stop all writers after every crash, until a connector has reached its ledger. An app whose ledger is down could then do nothing, and the outbox exists so that it can.
+
+Ferry also has no hold on the app's own tables. `default_transaction_read_only` binds no session that is open, and any may turn it off. Refusing inserts into `ferry.calls` during a known replay would gain nothing, since those rows wait there and can be cancelled.
+Only whoever restores the database knows in time, so it stays their step.
