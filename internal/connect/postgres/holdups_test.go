@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -207,14 +208,15 @@ func TestACallDoesNotStallWhileItsCopyChecksForARestore(t *testing.T) {
 	b.send(payment(0, "bob", 1))("executed")
 }
 
+// A ledger that makes no block never bars them.
 func TestACopyIsAtWorkBeforeASlowLedgerHasBarredOldVotes(t *testing.T) {
-	t.Parallel()
-	slow := ledger("south")
-	slow.FinalityMS = 9000
-	slow.Services[0].StallLimitMS = 8000
-	b := open(testnet.Start(t, ledger("north"), slow), "south")
-	b.exec("INSERT INTO bank.accounts VALUES ('bob', 0)")
-	ends := b.send(payment(0, "bob", 1))
+	b := south(t)
+	b.connect().Kill()
+	b.exec("DELETE FROM ferry.copies")
+	call := payment(0, "bob", 1)
+	call.Timeout = time.Second
+	b.send(call)("rolled_back")
+	b.halt("south", true)
 	b.connect()
-	ends("executed")
+	b.becomes("SELECT verdict FROM ferry.inbox", "rolled_back")
 }
