@@ -78,6 +78,22 @@ func (cfg *Config) Earliest(
 	return height, nil
 }
 
+// AwaitTaken returns once a stream's cursor has passed all of such a past, up to the present block.
+func (cfg *Config) AwaitTaken(ctx context.Context, c *client.Client, past Past, taken func() *ferryv1.Cursor) error {
+	info, err := c.Info(ctx)
+	for err == nil {
+		var next uint64
+		from := taken()
+		if next, err = cfg.Earliest(ctx, c, past, from); next == 0 || next > info.Height {
+			break
+		}
+		for taken() == from && Sleep(ctx, leastPause) {
+			continue
+		}
+	}
+	return err
+}
+
 // FollowOutcomes passes the service's outcomes to store until either fails. It tells heard, if set, each block before
 // which all are stored.
 func (cfg *Config) FollowOutcomes(

@@ -29,7 +29,7 @@ So a new holder also waits for its passes of the calls that it found waiting, an
 That was merged too. Another tester, a model, then found two bugs that took only one copy and no fault, and a way past it. So it is undone.
 
 - The connector waited until a pair's last verdict was one with a vote, and each call that expired meanwhile added one without. An overloaded pair executed 77, 0, 0 and 0 calls in four spans of 10 s, against 107, 40, 34 and 37.
-  After an outage, a new call stalled behind 1,000 such verdicts. `TestANewCallDoesNotWaitForTheVerdictsOfABacklogThatExpired` guards against that.
+  After an outage, a new call stalled behind 1,000 such verdicts. `TestANewCallDoesNotStallBehindTheVerdictsOfABacklogThatExpired` guards against that.
 - No block says when a lot moved, so a stream dated the move by its next read. An idle stream reads only when a call comes, so it gave up nine of its first ten calls if their timeout was 1 s.
 - A cancelled call is not in the inbox that the new copy reads, so the old copy could still offer it late.
 
@@ -41,3 +41,5 @@ With one copy and a plain restart, a sound call then stalled behind 200 expired 
 Any whole fix seems to need that wait. A paused copy may hold the offer of any call that the new copy skips, the new copy cannot tell which, and only a call's verdict makes the service refuse its offer.
 
 So the rule is now [the service's](../webhook-contract.md#whether-an-offer-is-late), and `TestTheCheckNamesEachRuleThatIsBroken` tests it there.
+
+A [fifth design](../webhook-order.md) has since mended the case of a paused or killed copy in the connector. `TestAnOfferThatALostCopyHasSentComesBeforeAnyLaterOneP13` shows it. The case of a lost pass is a known issue again.

@@ -115,18 +115,7 @@ func (t *term) takeVerdicts(ctx context.Context, decisions []*ferryv1.Decision, 
 
 // awaitTaken returns once the inbox has had all of a stream's events, up to the present block.
 func (t *term) awaitTaken(ctx context.Context, s *stream) error {
-	info, err := t.client.Info(ctx)
-	for err == nil {
-		var next uint64
-		from := s.taken.Load()
-		if next, err = t.Earliest(ctx, t.client, s.all, from); next == 0 || next > info.Height {
-			break
-		}
-		for s.taken.Load() == from && connect.Sleep(ctx, behindPause) {
-			continue
-		}
-	}
-	return err
+	return t.AwaitTaken(ctx, t.client, s.all, s.taken.Load)
 }
 
 // handlersKey is that of a call which the service's contract has made. No row is missing for it.

@@ -30,6 +30,7 @@ type pair struct {
 	// owedSince is when the oldest request in the spool was made, or nil.
 	owedSince atomic.Pointer[time.Time]
 	delivered atomic.Uint64
+	order     order
 }
 
 func (k *connector) pair(name string) *pair {
@@ -67,7 +68,12 @@ func (k *connector) drain(name string) {
 		for ; delivered < len(page); delivered++ {
 			m := page[delivered]
 			p.owedSince.Store(&m.made)
-			if !k.insist(k.ctx, s, p, func() error { return k.endpoint.post(k.ctx, m, nil) }) {
+			deliver := func() error {
+				err := k.endpoint.post(k.ctx, m, nil)
+				p.order.failing.Store(err != nil)
+				return err
+			}
+			if !k.insist(k.ctx, s, p, deliver) {
 				break
 			}
 			p.delivered.Add(1)
@@ -101,6 +107,9 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 			return nil, ctx.Err()
 		}
 	}
+	if err := k.awaitOrder(ctx, p, run, s); err != nil {
+		return nil, err
+	}
 	var vote client.Vote
 	voted := k.insist(ctx, s, p, func() (err error) {
 		if objection := p.admit(offer.Index); objection != "" {
@@ -116,5 +125,6 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 	if !voted {
 		return nil, ctx.Err()
 	}
+	p.order.settled = max(p.order.settled, offer.Index)
 	return []client.Vote{vote}, nil
 }

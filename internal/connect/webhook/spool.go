@@ -261,6 +261,27 @@ func (s *spool) read(pair string) (page []message, err error) {
 	return page, nil
 }
 
+// nextVerdict returns the index of a pair's first undelivered verdict, or 0. The end of a deferred call does not count.
+func (s *spool) nextVerdict(pair string) (index uint64, err error) {
+	err = s.db.View(func(tx *bbolt.Tx) error {
+		queue := tx.Bucket(s.service).Bucket([]byte(pair))
+		if queue == nil {
+			return nil
+		}
+		entries := queue.Cursor()
+		for _, value := entries.First(); value != nil && index == 0; _, value = entries.Next() {
+			var m struct{ Body struct{ Data data } }
+			if err := json.Unmarshal(value, &m); err != nil {
+				return err
+			} else if !m.Body.Data.WasPending {
+				index = m.Body.Data.Index
+			}
+		}
+		return nil
+	})
+	return index, err
+}
+
 // drop removes so many of a pair's first messages.
 func (s *spool) drop(pair string, count int) error {
 	return s.db.Batch(func(tx *bbolt.Tx) error {

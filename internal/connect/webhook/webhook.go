@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -36,6 +37,7 @@ type connector struct {
 	// ctx outlives each run of offers, and end stops the connector.
 	ctx      context.Context
 	end      context.CancelCauseFunc
+	client   *client.Client
 	endpoint *endpoint
 	spool    *spool
 	retries  *connect.Retries
@@ -45,6 +47,8 @@ type connector struct {
 	tasks    sync.WaitGroup
 	// pairs has a *pair under each name.
 	pairs sync.Map
+	// verdicts is that stream's cursor in the spool.
+	verdicts atomic.Pointer[ferryv1.Cursor]
 }
 
 // Run connects the service until ctx ends, the spool fails or the ledger refuses it for good.
@@ -83,6 +87,8 @@ func (k *connector) start(c *client.Client) error {
 	if k.replay.until, err = k.spool.replayEnd(); err != nil {
 		return err
 	}
+	k.client = c
+	k.verdicts.Store(cursors[verdicts])
 	k.replay.over = make(chan struct{})
 	waiting, err := k.spool.pairs()
 	if err != nil {
@@ -128,7 +134,16 @@ func (k *connector) takeVerdicts(_ context.Context, decisions []*ferryv1.Decisio
 			k.pair(connect.Incoming(d.Pair)).decided.Store(d.Index)
 		}
 	}
-	return k.take(verdicts, messages, next)
+	if err := k.take(verdicts, messages, next); err != nil {
+		return err
+	}
+	for _, d := range decisions {
+		if !d.WasPending {
+			k.pair(connect.Incoming(d.Pair)).order.spooled.Store(d.Index)
+		}
+	}
+	k.verdicts.Store(next)
+	return nil
 }
 
 func (k *connector) take(stream string, messages []message, next *ferryv1.Cursor) error {
