@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/transport/hand"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -114,7 +113,7 @@ func (w *work) unfinished() (runs []*ferryv1.UnfinishedRun) {
 	return runs
 }
 
-func (w *work) setInVote(j *job, clock *hand.Clock) {
+func (w *work) setInVote(j *job, clock *stopwatch) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	j.inVote = clock
@@ -127,7 +126,7 @@ func (w *work) listHands() *ferryv1.Hands {
 	hands := new(ferryv1.Hands)
 	for _, j := range w.inHand {
 		if j.inVote != nil {
-			heldMs := uint64(j.inVote.Held().Milliseconds())
+			heldMs := uint64(j.inVote.held().Milliseconds())
 			hands.Runs = append(hands.Runs, &ferryv1.RunInHand{Pair: j.Pair, Index: j.first, HeldMs: heldMs})
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/transport/hand"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -28,7 +27,7 @@ type job struct {
 	first, last uint64
 	came        time.Time
 	// inVote is set while Vote has the run.
-	inVote *hand.Clock
+	inVote *stopwatch
 	// number is its place among all the runs that have come.
 	number uint64
 	// ctx ends when the run is void or has its votes, and voted says which.
@@ -248,7 +247,7 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	if j.Early {
 		part.Round ^= txn.EarlyMark // Only the ballot needs that, and a handler may compare rounds.
 	}
-	ctx, clock := hand.Start(ctx)
+	ctx, clock := startStopwatch(ctx)
 	w.setInVote(j, clock)
 	w.handle(func() { votes, err = w.Vote(ctx, part) })
 	w.setInVote(j, nil)

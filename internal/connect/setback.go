@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/ferry/internal/transport/hand"
+	"tidewater.example/ferry/client"
 )
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
@@ -77,7 +77,7 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 		s.hung, s.missed = false, true // A pair that gets no turn here must not stay here.
 		err = s.Retries.hung.with(ctx, again)
 	case s.Last == "":
-		resume = hand.Pause(ctx) // A call is not to blame for its wait behind others.
+		resume = client.Untimed(ctx) // A call is not to blame for its wait behind others.
 		defer resume()
 		err = timed(1)
 	case s.missed:

@@ -23,8 +23,8 @@ const (
 	ownConnections = 3
 	// maxRun is about as many calls as ferry.vote_on reserves before it returns, which then share one durable commit.
 	maxRun = 512
-	// A copy joins once it has barred old votes, which would take it out again. On a slow ledger it joins after so long,
-	// since calls stall while no copy is at work. It casts no vote before its check in either case.
+	// A copy joins once it has barred old votes, which would take it out again. On a slow ledger it joins after so
+	// long, since calls stall while no copy is at work. It casts no vote before its check in either case.
 	joinAfter = 2 * time.Second
 )
 

@@ -10,7 +10,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
-	"tidewater.example/ferry/internal/transport/hand"
 )
 
 // behindPause is the wait of a vote for verdicts that must be applied first.
@@ -18,7 +17,7 @@ const behindPause = 20 * time.Millisecond
 
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
-	resume := hand.Pause(ctx) // The check takes some blocks, which may be slow.
+	resume := client.Untimed(ctx) // The check takes some blocks, which may be slow.
 	for !t.checked.Load() && connect.Sleep(ctx, behindPause) {
 		continue
 	}

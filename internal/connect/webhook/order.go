@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
-	"tidewater.example/ferry/internal/transport/hand"
 )
 
 // A copy that has lost a pair may still offer any call that it was given, however late. The service refuses that only
@@ -56,7 +56,7 @@ func (k *connector) awaitOrder(ctx context.Context, p *pair, run *ferryv1.Run, s
 		// The call is not to blame for this wait, while the service takes what it is sent.
 		resume := func() {}
 		if s.Held.Store(true); !o.failing.Load() {
-			resume = hand.Pause(ctx)
+			resume = client.Untimed(ctx)
 		}
 		connect.Sleep(ctx, behindPause)
 		if resume(); ctx.Err() != nil {
