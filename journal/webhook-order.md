@@ -25,6 +25,8 @@ One pair got 800 calls at 40 a second, with timeouts of 2 to 6 s and blocks of 2
 |---|---|---|
 | Before | 711, 708, 647 | 767, 785, 785 |
 | [Both ways closed](../experiments/webhook-order/README.md) | 493, 622, 549 | 587, 331, 582 |
+| Before, in later runs | 609, 714, 548 | 787, 788, 770 |
+| **The first way closed** | 682, 583, 535 | 787, 788, 788 |
 
 Closing the second way makes a backlog feed itself: each gap costs a block, in which more calls expire. One slow answer then costs a quarter to a half of the next 20 s of calls, with one copy and no fault. That is worse than the disorder, so only the first way is closed.
 
