@@ -99,6 +99,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [generations](generations.md): a recovery names its block, and leaves every other history's votes, blocks and nodes behind.
 - [cold-starts](cold-starts.md): whom a starting node asks and waits for.
 - [dismissals](dismissals.md): telling validators that they must not run.
+- [two-lost-legs](two-lost-legs.md): why a leg that has lost two others asks its source.
 - [applied-settlements](applied-settlements.md): what shows that a settlement was applied.
 - [light-client](light-client.md): readers count the keys of a set that is shown to be in office, and their trust expires.
 - [cosmos-light-client](cosmos-light-client.md): a Cosmos adapter believes only what its chain proves.
@@ -257,3 +258,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.
 - [a-compiler-that-errs](a-compiler-that-errs.md): seven faults of the WebAssembly compiler, the detours around them, and why rules 7 keep them.
+- [liars-in-a-deal](liars-in-a-deal.md): why only contracts can match a deal's payloads, and what withstanding two liars would take.
