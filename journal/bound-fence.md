@@ -47,7 +47,7 @@ Under rules 7 the file still decides, since nodes on 0.7.0 read nothing else. Bu
 |---|---|
 | Validators that no stop reaches, after a reseat or a settlement | Off loopback that takes a bucket which the recovery cannot reach and the old validators can, and the operator's false word. They then see what they would in a partition, and must go on, so no fix exists. |
 | A ledger that is put back with its memory, from a backup, or resumed | The taken names in the bucket stop it. With no bucket, [gates](gates.md) shows that no fix exists. |
-| A bare mount point | Off loopback no CometBFT ledger has a directory. |
+| A bare mount point | Off loopback no CometBFT ledger has a directory. For the others a node could note the folder that it has seen there, which was not tried. |
 | A member that only a peer has approved | A fenced start waits for no such member. |
 | A simulated ledger has one disk | It is the default only on loopback, where one machine has every copy, so none could outlive that. With `--hosts` the default is CometBFT with a bucket. |
 
