@@ -89,6 +89,7 @@ func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	w.startPort()
 
 	w.Eventually("call port/echo bank/echo --key another --detach --wait 1s", stillUnheard)
+	w.Eventually("withdraw port/echo payment --wait 1s", stillUnheard)
 	w.Eventually("trace payment --from port/echo", "cannot tell that the ledger lacks a call")
 	w.Must(w.Process("bank.node0").Signal(syscall.SIGCONT))
 	w.Until("bank shows port the later blocks", func() bool {
