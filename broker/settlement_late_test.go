@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -188,6 +189,27 @@ func TestR29TwoWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
 	f.rounds(4, f.source, left)
 	f.equal(endAt(left), "done")
 	f.tidy(left)
+}
+
+func TestR29ThreeWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 4)
+	left, heard, idle, late := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
+	f.rounds(3, f.all...)
+	heard.Receive(left, idle, late)
+	late.Receive(left, heard, idle)
+	f.rounds(2, heard, late)
+	f.source.Receive(heard)
+	for _, gone := range []*brokertest.Ledger{heard, idle} {
+		f.settle(f.source, gone.Name, agreed(1, 1, contract.Cancelled))
+	}
+	for _, gone := range f.legs[1:] {
+		f.settle(left, gone.Name)
+	}
+	f.wait(10 * time.Minute)
+	f.rounds(6, f.source, left)
+	f.source.Receive(late)
+	f.rounds(3, f.source, left)
+	openbug.Shows(t, "Wrong settlements can split a deal that has lost three legs", split(f.source, left))
 }
 
 func TestR29TwoSettlementsByGuessPartNoSurvivors(t *testing.T) {
