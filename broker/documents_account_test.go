@@ -377,6 +377,23 @@ func TestA4ResultsDocumentsThatFitOneAtATimeAllCome(t *testing.T) {
 	}
 }
 
+func TestA4ALaterResultTakesNoRoomThatACallbackWaitsFor(t *testing.T) {
+	o, first, second := forwarding(t, new(false)), sized("first", 8), sized("second", 4)
+	o.ask(broker.Echo, o.customs, sized("kept", 5))
+	o.bring(o.port)
+	setQuota(o.port, "customs", 10)
+	o.ask("desk", o.customs, first)
+	o.ask("desk", o.customs, second)
+	o.expectWants(o.port)
+	o.expect(o.port, onDocument(txn.Erase, broker.Echo, sized("kept", 5)), event.Done)
+	o.expectWants(o.port, first)
+	setQuota(o.port, "customs", 12)
+	o.bring(o.port)
+	o.expectWants(o.port, second)
+	o.bring(o.port)
+	o.expectWants(o.all[2], first, second)
+}
+
 func TestA4ResultsDocumentsThatNeverComeAreFetchedInTurns(t *testing.T) {
 	o := newOffices(t, nil)
 	for i := range limit.ResultWants / limit.Attachments {

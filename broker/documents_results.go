@@ -165,6 +165,7 @@ func (b *Block) goRound(r *round) {
 		case b.isFutile(&w):
 			b.takeOut(waiting, r.next)
 			b.endWant(&w)
+		case b.isBehindAnOutcome(&w):
 		case c.needs(w.peer, w.Size) <= room:
 			b.takeOut(waiting, r.next)
 			b.admitWant(&w)
@@ -172,6 +173,21 @@ func (b *Block) goRound(r *round) {
 			r.least = min(r.least, w.Size)
 		}
 		r.next = k.after
+	}
+}
+
+// isBehindAnOutcome reports whether a result's call waits for an earlier one of its pair. Its document would be in use
+// until then, and so must not take room that the earlier one's Callback may be waiting for.
+func (b *Block) isBehindAnOutcome(w *want) bool {
+	return w.index > b.pair(b.routesWith(w.peer), true, w.name).done+1
+}
+
+// noteTurn follows a pair's move to its next call, whose result's documents may now take room.
+func (b *Block) noteTurn(p *pair) {
+	if p.source && len(b.book().rounds) > 0 {
+		if next, _ := b.use(p, p.done+1); len(next.ofResult) > 0 {
+			b.stirLines()
+		}
 	}
 }
 

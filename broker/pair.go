@@ -225,6 +225,7 @@ func (s *state) inbox(p *pair, index uint64) route.Message {
 // finish takes the head off the inbox, with its remark.
 func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 	p.done++
+	b.noteTurn(p)
 	if p.received-p.done < uint64(p.arrived) {
 		p.arrived, p.firstArrival = p.arrived-1, b.arrivals[p.firstArrival].next
 	} else {

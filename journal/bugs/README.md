@@ -345,6 +345,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
+- [later-result-takes-a-callbacks-room](later-result-takes-a-callbacks-room.md): A later result's document took the room that a Callback waited for.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
 - [legs-count-twice-as-unsettled](legs-count-twice-as-unsettled.md): `status` counted a leg twice until its receipt came.
 - [liar-hides-last-block](liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
