@@ -68,6 +68,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-obeys-a-former-admin](backup-obeys-a-former-admin.md): A backup obeyed an admin who had since been replaced.
 - [backup-over-the-store-keeps-erased-documents](backup-over-the-store-keeps-erased-documents.md): A backup that was copied over the store kept erased documents for a day.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
+- [bad-list-of-documents-ends-a-worker](bad-list-of-documents-ends-a-worker.md): One result's list of documents ended every copy of a worker, or held up its pair's completions.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [bare-mount-point-spoils-the-archive](bare-mount-point-spoils-the-archive.md): Six seconds of a bare mount point spoiled the archive.
 - [bare-mount-point-swallows-documents](bare-mount-point-swallows-documents.md): A dropped mount swallowed the documents of executed calls.
@@ -93,6 +94,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
+- [calls-stall-while-their-connector-waits](calls-stall-while-their-connector-waits.md): Calls stalled while their connector waited for a connection, or checked for a restore.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
@@ -109,6 +111,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [claim-in-capitals-is-the-subject](claim-in-capitals-is-the-subject.md): A claim named `Sub` passed for the subject.
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
+- [client-retries-a-key-that-is-not-utf-8](client-retries-a-key-that-is-not-utf-8.md): The Go client retried for ever a request that it could not encode.
 - [client-stays-with-a-gateway-that-lost-its-store](client-stays-with-a-gateway-that-lost-its-store.md): Clients stayed with a gateway that had lost its store.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
@@ -514,6 +517,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
+- [passed-over-payment-is-spent-again](passed-over-payment-is-spent-again.md): After `ferry.pass_over`, a new call could spend what the failing event had paid.
 - [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
@@ -543,6 +547,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [proof-lacks-a-late-documents-salt](proof-lacks-a-late-documents-salt.md): A proof lacked the salt of a result's document that was on its way.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
 - [proposer-passes-by-the-ration-of-records](proposer-passes-by-the-ration-of-records.md): A proposer could pass by the ration on members' records.
+- [proxy-is-taken-for-its-gateway](proxy-is-taken-for-its-gateway.md): A client took a proxy's pings and its 404 for the gateway's.
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
 - [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
@@ -585,6 +590,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-erasure-takes-effect-later](refused-erasure-takes-effect-later.md): An erasure that was reported as refused took effect later.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
+- [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
@@ -852,6 +858,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
+- [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved ran again only after the replay.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
@@ -873,6 +880,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
+- [unread-streams-keep-old-pushes](unread-streams-keep-old-pushes.md): Relays' unread streams could keep old pushes for good.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unreleased-loan-bars-later-erasures](unreleased-loan-bars-later-erasures.md): One loan that was never released made every later result bar erasure for seven days.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
@@ -914,6 +922,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [waived-rollback-leaves-its-service-resting](waived-rollback-leaves-its-service-resting.md): A service rested on after its deal's `Rollback` was waived.
+- [waking-gateway-calls-an-extended-token-expired](waking-gateway-calls-an-extended-token-expired.md): A gateway that woke from a pause told streams that an extended token had expired.
 - [wants-swamp-the-gateway](wants-swamp-the-gateway.md): Documents that never came swamped the gateway.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
 - [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
@@ -929,7 +938,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
+- [workers-streams-multiply-waiting-pairs](workers-streams-multiply-waiting-pairs.md): A token's streams of offers multiplied its service's waiting pairs.
 - [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
 - [wrong-clock-erases-kept-documents](wrong-clock-erases-kept-documents.md): A wrong clock erased documents, forgot keys and fired timers.
+- [wrong-clock-reserves-a-call-twice](wrong-clock-reserves-a-call-twice.md): After a clock's jump, PostgreSQL released a sound call and reserved it again.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
 - [young-ledger-starts-again-from-nothing](young-ledger-starts-again-from-nothing.md): A young ledger started again from nothing.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -195,4 +196,27 @@ func TestAProblemThatIsLockedHoldsUpNoOtherPair(t *testing.T) {
 	})
 	b.reconnect()
 	b.send(payment(0, "bob", 1))("executed")
+}
+
+// A check takes as long on a ledger with slow blocks.
+func TestACallDoesNotStallWhileItsCopyChecksForARestore(t *testing.T) {
+	b := south(t)
+	b.OK("admin", "service", "set", "south/bank", "--stall-limit", "5s")
+	b.exec(strings.Replace(b.show("SELECT pg_get_functiondef('ferry.note_open_calls'::regproc)"),
+		"BEGIN", "BEGIN PERFORM pg_sleep(10);", 1))
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+}
+
+// A ledger that makes no block never bars them.
+func TestACopyIsAtWorkBeforeASlowLedgerHasBarredOldVotes(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec("DELETE FROM ferry.copies")
+	call := payment(0, "bob", 1)
+	call.Timeout = time.Second
+	b.send(call)("rolled_back")
+	b.halt("south", true)
+	b.connect()
+	b.becomes("SELECT verdict FROM ferry.inbox", "rolled_back")
 }

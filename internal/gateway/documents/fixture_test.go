@@ -150,10 +150,10 @@ func (r *rig) hasPart(u *upload) bool {
 	return err == nil
 }
 
-// age has the store date all that it has so long ago.
-func (r *rig) age(by time.Duration) {
+// age has the store date all that it has two days ago.
+func (r *rig) age() {
 	r.must(filepath.WalkDir(r.dir, func(path string, _ fs.DirEntry, _ error) error {
-		return os.Chtimes(path, time.Time{}, time.Now().Add(-by))
+		return os.Chtimes(path, time.Time{}, time.Now().Add(-twoDays))
 	}))
 }
 
