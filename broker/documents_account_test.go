@@ -394,6 +394,23 @@ func TestA4ALaterResultTakesNoRoomThatACallbackWaitsFor(t *testing.T) {
 	o.expectWants(o.all[2], first, second)
 }
 
+func TestA4TheDocumentOfAnEndingThatOvertakesWaitsOnlyForRoom(t *testing.T) {
+	o := forwarding(t, new(true))
+	setQuota(o.port, "customs", 1)
+	o.ask("desk", o.customs)
+	long, vote := attaching("long", "customs/worker"), accepting("port/desk", 2)
+	long.Service, long.Long, vote.Long = "desk", true, true
+	o.port.Do(long)
+	o.exchange()
+	o.expect(o.customs, vote, event.Done)
+	complete := txn.Op{Kind: txn.Complete, Service: broker.Worker, Peer: vote.Peer, Index: 2, Accept: true}
+	complete.Attachments = document.ListsOf(document.Refs{sized("late", 2)})
+	o.expect(o.customs, complete, event.Done)
+	o.exchange()
+	setQuota(o.port, "customs", 2)
+	o.expectWants(o.port, sized("late", 2))
+}
+
 func TestA4ResultsDocumentsThatNeverComeAreFetchedInTurns(t *testing.T) {
 	o := newOffices(t, nil)
 	for i := range limit.ResultWants / limit.Attachments {

@@ -179,7 +179,10 @@ func (b *Block) goRound(r *round) {
 // isBehindAnOutcome reports whether a result's call waits for an earlier one of its pair. Its document would be in use
 // until then, and so must not take room that the earlier one's Callback may be waiting for.
 func (b *Block) isBehindAnOutcome(w *want) bool {
-	return w.index > b.pair(b.routesWith(w.peer), true, w.name).done+1
+	p := b.pair(b.routesWith(w.peer), true, w.name)
+	_, open := b.use(p, w.index)
+	_, deferred := b.pendingCall(p, w.index) // Its ending waits for no earlier call.
+	return open && !deferred && w.index > p.done+1
 }
 
 // noteTurn follows a pair's move to its next call, whose result's documents may now take room.

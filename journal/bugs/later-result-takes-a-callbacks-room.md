@@ -4,7 +4,7 @@ An independent tester, a model, had a contract pass each result's document on, w
 
 **Cause.** The line admitted whatever fitted, and took no notice of the order of a pair's outcomes.
 
-**Fix.** A document in the line takes no room while an earlier call of its pair has no outcome. The line is gone through again when its call's turn comes.
+**Fix.** A document in the line takes no room while an earlier call of its pair has no outcome. The line is gone through again when its call's turn comes. A second reader saw that a long call's ending has no such turn, so it is left out.
 
 **Cost.** While a peer's quota is short, a contract that passes documents on gets those of one call at a time on each pair.
 
