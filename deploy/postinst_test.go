@@ -11,7 +11,7 @@ import (
 // Each program that the script can find only prints its command line. check-package runs the real ones, as root.
 func TestThePackageDoesNothingAsRootInsideItsUsersHome(t *testing.T) {
 	programs := t.TempDir()
-	for _, name := range []string{"adduser", "install", "chown", "chmod", "mkdir", "setpriv", "systemctl"} {
+	for name := range strings.FieldsSeq("adduser addgroup install chown chmod mkdir setpriv systemctl") {
 		if err := os.Symlink("/bin/echo", filepath.Join(programs, name)); err != nil {
 			t.Fatal(err)
 		}
