@@ -28,6 +28,40 @@ A request may take any amount while its token's *other* requests are within thei
 
 A request that changes something is never told `GATEWAY_FULL` for want of room for its answer, since that would say that nothing was saved.
 
+## One party at its worst
+
+A model ran each party for five minutes against real processes, with `RLIMIT_DATA` at the chart's requests: 2 GiB for a node, 512 MiB for a gateway and 256 MiB for a relay. Twice a second a bystander made a call of 20 KB, waited for it, and looked it up, with no second try.
+The party did one thing after another, and never two at once. All shared four cores, and each row is one run.
+
+| Party | Engine | Processes ended | Bystander's calls that failed | Its slowest | Peak MiB of a node, a gateway and a relay |
+|---|---|---|---|---|---|
+| A peer: 2 million calls to invented services, large calls, cancels, keys, empty segments, 150,000 held pairs | simulated | 0 | 0 of 582 | 1.7 s | 449, 92, 82 |
+| The same | CometBFT | 0 | 0 of 578 | 1.6 s | 430, 91, 79 |
+| A relay: reads, large and small junk, unread watches, 8,000 connections | simulated | 0 | 0 of 594 | 3.3 s | 491, 140, 80 |
+| The same | CometBFT | 0 | 0 of 589 | 2.7 s | 478, 145, 80 |
+| A token, as below | simulated | **the gateway, 7 times** | **over half** | | 735, at its cap, 134 |
+| The same with a gateway of 2 GiB | simulated | 0 | 0 of 611 | 5.6 s | 757, 1,859, 180 |
+
+The token's ledger had blocks with 25 MB of results. Each peak below includes what the load before had left.
+
+| The token's load | The gateway's peak MiB, with 2 GiB | With 512 MiB |
+|---|---|---|
+| 1,800 unread streams over HTTP/1 | 391 | runs on |
+| 4,000 over HTTP/2 | 432 | runs on |
+| 200 readers of old outcomes and logs | 493 | ends |
+| 6,000 unread look-ups | 481 | runs on |
+| 400 look-ups at a time | 601 | ends |
+| 64 proofs and 64 listings | 577 | runs on |
+| 700 large requests at a time | 844 | ends |
+| 100 half-sent requests of 7 MiB | 831 | ends |
+| 32,768 idle streams | 1,629 | ends |
+| 8,000 idle workers | 1,859 | ends |
+| 34,000 waits | 1,247 | ends |
+
+So the aim was missed for a token. Its documented limits do not fit 512 MiB: the stacks of 32,768 streams take 550 MiB, and 128 MiB of uploads take 380 in buffers that double.
+To fit, those limits would have to fall about eightfold, for every member. To size them by a hard limit on the process would need a way to detect one, and the chart sets none. Neither was built, and it is a known issue.
+Streams and waits together, or 32,768 workers, were not tried, and by these figures would pass 2 GiB.
+
 ## A peer that ignores the offer of room
 
 This stays open, since no check at the destination can mend it. A sound source with one call of 32 KiB on each of 256 lanes put 8 MiB into inboxes that allow 512 KiB, four times what the liar of
