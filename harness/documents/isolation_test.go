@@ -90,9 +90,10 @@ func TestAMemberThatHangsHoldsUpNoOthersDocuments(t *testing.T) {
 	w.Eventually("trace 11", "which is on its way")
 	w.Pause(w.Process("bank.node0"))
 	w.Start("customs.gateway0", "customs.gateway1")
-	for began := time.Now(); time.Since(began) < 10*time.Second; {
+	// The fetches from the bank wait twice as long each time.
+	for began := time.Now(); time.Since(began) < 40*time.Second; {
 		w.expectEnd(client.Call{
-			From: "echo", To: "customs/echo", Attachments: w.upload(w.port, random(10)), Timeout: 30 * time.Second,
+			From: "echo", To: "customs/echo", Attachments: w.upload(w.port, random(10)), Timeout: 20 * time.Second,
 		}, 0, "")
 	}
 	w.Process("bank.node0").Kill()
