@@ -24,8 +24,10 @@ So the only safe deletion is of a name that will never be used again.
 - **A lock** leaves a document blocked for good when its holder dies, or is unsafe once it is broken.
 - **A chain of folders** was chosen. Each is sealed or abandoned, by writing one record and then looking for the other. It costs a transfer two listings and a write.
 
-A sealed folder is never abandoned, since a paused gateway might still write its head. A transfer therefore reads its want again just before it seals. If the call ends in the block that would have taken
-the arrival, the document is whole and uncharged, and is swept after a day as an upload is.
+A sealed folder is never abandoned, since a paused gateway might still write its head. A transfer therefore reads its want again just before it seals. If the call ends between that view, which is a finality delay old, and the block that would have taken
+the arrival, the document is whole and uncharged, and is swept after a day as an upload is. To abandon a sealed folder on the ledger's word would need readers that pass over a stale head, and older gateways do not. That was not built.
+
+One guess was wrong: that an older gateway and a paused newer one would never meet in the folder of an ID. A tester [made them](bugs/paused-gateway-destroys-an-older-gateways-transfer.md).
 
 ## Which clock
 

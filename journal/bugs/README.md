@@ -453,7 +453,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
 - [old-stray-holds-a-plain-restart](old-stray-holds-a-plain-restart.md): An old stray made a plain restart wait for its backlog.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
+- [older-backup-brings-erased-content-back](older-backup-brings-erased-content-back.md): A backup from 0.7.0 brought erased content back for a day.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
+- [older-store-is-unreadable-after-the-upgrade](older-store-is-unreadable-after-the-upgrade.md): Some directories of 0.7.0 could not be read after the upgrade.
 - [older-workers-were-taken-to-await-void-runs](older-workers-were-taken-to-await-void-runs.md): Workers of the last release were taken to wait for void runs.
 - [one-503-shuts-a-pair-out](one-503-shuts-a-pair-out.md): One 503 shut a pair out while other pairs' offers hung.
 - [one-admin-spreads-an-unapproved-record](one-admin-spreads-an-unapproved-record.md): One admin could give peers a record that was never approved.
@@ -521,6 +523,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
+- [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
 - [paused-gateway-obeys-a-revoked-token](paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
 - [paused-node-makes-query-blame-the-contract](paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an erasure on the ledger could destroy parts safely, since a paused sweeper might otherwise destroy a later, whole copy.
 
-**Fix.** A folder is abandoned for good before its parts are destroyed, and a later attempt takes another. So that needs no ledger and no clock, and is done as soon as the want ends or the store is full. A transfer that is sent again begins from its first byte. A document that becomes whole in the very block in which its call ends is still swept after a day, which bars it. See [the store of documents](../store-of-documents.md).
+**Fix.** A folder is abandoned for good before its parts are destroyed, and a later attempt takes another. So that needs no ledger and no clock, and is done as soon as the want ends or the store is full. A transfer that is sent again begins from its first byte. A document that becomes whole within a finality delay of its call's end is still uncharged, and is swept after a day, which bars it. See [the store of documents](../store-of-documents.md).
 
 **Test.** `TestADocumentThatNeverArrivedLeavesNothingAndCanBeSentAgain`, `TestAnUploadThatFillsTheStoreGivesItsRoomBackAndCanBeRepeated` and `TestASweeperThatIsPausedDestroysNoDocumentThatWasConfirmed`.

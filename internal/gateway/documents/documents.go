@@ -173,7 +173,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 	begin := sync.OnceFunc(func() {
 		for _, duty := range []func(context.Context){
-			k.lendForEver, k.expireForEver, k.eraseForEver, k.payForEver, k.recheckForEver, k.sweepForEver,
+			k.lendForEver, k.expireForEver, k.eraseForEver, k.payForEver, k.recheckForEver, k.sampleForEver,
+			k.sweepForEver,
 		} {
 			tasks.Go(func() { duty(ctx) })
 		}

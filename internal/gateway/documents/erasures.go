@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	// recheckEvery is how often the whole log is gone through, for what no gateway has seen being written.
 	recheckEvery = 24 * time.Hour
 	wipesAtOnce  = 8
+	// sampledErasures are looked at each tidyEvery.
+	sampledErasures = 64
 
 	// bookmarksFolder has a folder that names the last entry of the log to be carried out. Its object has the name of
 	// the gateway that wrote it. A backup that is copied over the store adds its own bookmark, and the lowest counts.
@@ -255,6 +258,37 @@ func (k *Keeper) recheckForEver(ctx context.Context) {
 			pauses = wake.Backoff{First: tidyEvery, Most: recheckEvery}
 		case <-time.After(pauses.Next()):
 		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sampleForEver notices a backup that has brought no bookmark, as one of release 0.7.0 does not.
+func (k *Keeper) sampleForEver(ctx context.Context) {
+	for wake.Sleep(ctx, tidyEvery) {
+		k.sample(ctx)
+	}
+}
+
+// sample looks for the heads of a run of erased documents. If it fails, so do the other requests to the store, which
+// report that.
+func (k *Keeper) sample(ctx context.Context) {
+	log, err := k.read(ctx, new(ledgerv1.DocumentsRequest))
+	if err != nil || log.LastErasure == 0 {
+		return
+	}
+	from := 1 + rand.Uint64N(log.LastErasure-min(log.LastErasure, sampledErasures)+1)
+	log, _ = k.read(ctx, &ledgerv1.DocumentsRequest{ErasuresFrom: from})
+	for _, e := range log.GetErasures()[:min(len(log.GetErasures()), sampledErasures)] {
+		name := nameIn(e)
+		if back, err := k.shelf.has(ctx, name.folderName()+headName); err != nil {
+			return
+		} else if !back {
+			continue
+		}
+		erased, _ := k.shelf.has(ctx, name.tombstone())
+		if owed, err := k.shelf.has(ctx, name.owed()+placeholder); erased && !owed && err == nil {
+			wake.Raise(k.putBack)
 			return
 		}
 	}

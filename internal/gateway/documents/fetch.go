@@ -235,7 +235,15 @@ func (f *fetch) chooseFolder(ctx context.Context) error {
 		return err
 	}
 	home := f.head.id.String()
-	if f.head.folder, _, err = f.shelf.present(ctx, f.head.service, home); err == nil && f.head.folder != home {
+	first := home
+	if f.isShared(f.head.copyName, home) {
+		if begun, err := f.shelf.parts(ctx, f.head.service, home); err != nil {
+			return err
+		} else if len(begun) == 0 {
+			first = nextFolder(home)
+		}
+	}
+	if f.head.folder, _, err = f.shelf.present(ctx, f.head.service, first); err == nil && f.head.folder != home {
 		err = f.shelf.index(ctx, f.head.copyName, f.head.folder)
 	}
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Parts are gathered in a folder, which then is either sealed for one document or abandoned. Both are for good. Each
@@ -58,6 +59,14 @@ func folderAfter(domain string, seed []byte) string {
 	return document.ID(sha256.Sum256(append([]byte(domain), seed...))).String()
 }
 
+func nextFolder(folder string) string { return folderAfter("next", []byte(folder)) }
+
+// isShared reports whether a gateway of release 0.7.0 may fetch into a folder. It heeds no record, so that folder cannot
+// be abandoned. A transfer then begins in the next, unless such a gateway has begun it.
+func (k *Keeper) isShared(name copyName, folder string) bool {
+	return folder == name.id.String() && k.gateway.Registry().InForce().Rules < registry.GuardedRules
+}
+
 // homeOf is the first folder of an upload.
 func homeOf(label *document.Label) string {
 	salt := label.Salt()
@@ -66,7 +75,7 @@ func homeOf(label *document.Label) string {
 
 // present returns the first folder of a chain that is not abandoned, and the claims of the chain up to there.
 func (s shelf) present(ctx context.Context, service, home string) (folder string, claims []document.ID, _ error) {
-	for folder = home; ; folder = folderAfter("next", []byte(folder)) {
+	for folder = home; ; folder = nextFolder(folder) {
 		r, err := s.records(ctx, service, folder)
 		for _, id := range r.claims {
 			if !slices.Contains(claims, id) {
@@ -128,6 +137,17 @@ func (s shelf) abandon(ctx context.Context, service, folder string) (abandoned b
 		return false, errUnlisted
 	}
 	return true, destroy()
+}
+
+// abandonUpload first writes the mark that keeps a gateway of release 0.7.0 from finishing the upload.
+func (s shelf) abandonUpload(ctx context.Context, service, folder string) (abandoned bool, _ error) {
+	if r, err := s.records(ctx, service, folder); err != nil || len(r.claims) > 0 {
+		return false, err
+	}
+	if err := s.mark(ctx, service, folder, sweptMark); err != nil && !isFull(err) {
+		return false, err
+	}
+	return s.abandon(ctx, service, folder)
 }
 
 // putOrMakeRoom writes the record that should precede a destruction. In a full store it can only follow.

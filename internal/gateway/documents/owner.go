@@ -55,7 +55,8 @@ type owned struct {
 type sighting struct {
 	at         time.Time
 	generation string
-	own        bool
+	// refusal is why the store may only be read.
+	refusal error
 }
 
 // look returns nil for a place that has yet to become the store, unless it is to begin that.
@@ -98,13 +99,13 @@ func (o *owned) look(ctx context.Context, begin bool) (*sighting, error) {
 	}
 	network, marked, _ := strings.Cut(strings.TrimSpace(mark), " ")
 	same := network == o.network && (generation == "" || generation == marked)
-	own := same || network == "" || network == o.network && o.inherit(generation, marked)
-	if own && (unmarked || !same) {
-		if err := o.take(ctx, generation); err != nil {
-			return nil, err
-		}
+	var refusal error
+	if !same && network != "" && (network != o.network || !o.inherit(generation, marked)) {
+		refusal = errForeign
+	} else if unmarked || !same {
+		refusal = o.take(ctx, generation)
 	}
-	seen := &sighting{time.Now(), generation, own}
+	seen := &sighting{time.Now(), generation, refusal}
 	o.seen.Store(seen)
 	return seen, nil
 }
@@ -142,8 +143,8 @@ func (o *owned) isNew(ctx context.Context) (bool, error) {
 // hold fails unless the ledger may change the store.
 func (o *owned) hold(ctx context.Context) error {
 	seen, err := o.look(ctx, true)
-	if err == nil && !seen.own {
-		err = errForeign
+	if err == nil {
+		err = seen.refusal
 	}
 	return o.note(ctx, err)
 }
@@ -195,8 +196,8 @@ func (o *owned) try(ctx context.Context) (time.Time, error) {
 	defer cancel()
 	if seen, err := o.look(ctx, false); err != nil {
 		return time.Time{}, err
-	} else if seen != nil && !seen.own {
-		return time.Time{}, errForeign
+	} else if seen != nil && seen.refusal != nil {
+		return time.Time{}, seen.refusal
 	}
 	return o.place.Try(ctx)
 }

@@ -1,9 +1,11 @@
 package documents
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"tidewater.example/ferry/internal/storage/blob"
@@ -57,5 +59,41 @@ func TestOnlyADocumentMarksANewPlace(t *testing.T) {
 	r.must(err)
 	if r.sweep(); os.Remove(r.dir) != nil {
 		t.Error("the place is no longer empty")
+	}
+}
+
+// unmarkable has no room even for an empty file.
+type unmarkable struct{ blob.Place }
+
+func (unmarkable) SetMark(context.Context, string) error { return syscall.ENOSPC }
+
+func TestAnOlderStoreThatTakesNoMarkIsReadAndErased(t *testing.T) {
+	first := newRig(t, t.TempDir())
+	u := first.upload()
+	first.must(os.Remove(filepath.Join(first.dir, "port", blob.MarkName)))
+	r := newRig(t, first.dir)
+	r.place.Place = unmarkable{r.place.Place}
+	_, err := r.shelf.readHead(t.Context(), u.copyName)
+	r.must(err)
+	if r.must(r.shelf.wipe(t.Context(), u.copyName, new(search))); r.hasPart(u) {
+		t.Error("the part stays")
+	}
+}
+
+func TestAServicesFolderMayBeALink(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	u, folder, disk := r.upload(), filepath.Join(r.dir, "port", "echo"), filepath.Join(t.TempDir(), "echo")
+	r.must(errors.Join(os.Rename(folder, disk), os.Symlink(disk, folder)))
+	for _, each := range []*upload{u, r.upload()} {
+		if size, err := r.shelf.soundSize(t.Context(), each.copyName); size != each.Size {
+			t.Errorf("the document has %d bytes: %v", size, err)
+		}
+	}
+	if r.must(r.shelf.wipe(t.Context(), u.copyName, new(search))); r.hasPart(u) {
+		t.Error("the part stays")
+	}
+	r.must(os.Rename(disk, disk+".away"))
+	if _, err := r.shelf.readHead(t.Context(), u.copyName); isLost(err) {
+		t.Errorf("with the disk away, the store says %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package documents
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"strconv"
@@ -170,7 +171,10 @@ func (s *sweeper) sweepFolder(ctx context.Context, service, folder string, m *ma
 	case m.open || len(m.ids) == 0:
 		done, err = s.sweepUpload(ctx, service, folder, m)
 	default:
-		done, err = s.dropTransfer(ctx, copyName{service, m.ids[0]}, folder)
+		name := copyName{service, m.ids[0]}
+		if done, err = s.dropTransfer(ctx, name, folder); errors.Is(err, errShared) {
+			done, err = s.sweepDocument(ctx, name, folder, m)
+		}
 	}
 	if err != nil || !done {
 		return err
@@ -219,11 +223,10 @@ func (s *sweeper) sweepUpload(ctx context.Context, service, folder string, m *ma
 	if overdue, err := s.isOverdue(ctx, service, folder, m); !overdue {
 		return false, err
 	}
-	if err := s.shelf.mark(ctx, service, folder, sweptMark); err != nil && !isFull(err) {
-		return false, err
-	}
-	return s.shelf.abandon(ctx, service, folder)
+	return s.shelf.abandonUpload(ctx, service, folder)
 }
+
+var errShared = errors.New("only an erasure can destroy the folder")
 
 // dropTransfer destroys what has come of a document that is no longer wanted, which no quota counts. That is no
 // erasure, so a later call can bring the document.
@@ -242,6 +245,8 @@ func (k *Keeper) dropTransfer(ctx context.Context, name copyName, folder string)
 	}
 	if parts, err := k.shelf.parts(ctx, name.service, folder); err != nil || len(parts) == 0 {
 		return err == nil, err
+	} else if k.isShared(name, folder) {
+		return false, errShared
 	}
 	return k.shelf.abandon(ctx, name.service, folder)
 }

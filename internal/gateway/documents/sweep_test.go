@@ -70,3 +70,30 @@ func TestASweeperThatIsPausedDestroysNoDocumentThatWasConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// Such a gateway would finish a later transfer there while this one is paused before its destruction.
+func TestNoFolderThatAnOlderGatewayFetchesIntoIsAbandoned(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	begin := func(id document.ID) *fetch {
+		f := &fetch{Keeper: r.Keeper, head: head{copyName: copyName{"echo", id}}}
+		r.must(f.chooseFolder(t.Context()))
+		return f
+	}
+	dropped := func(f *fetch) bool {
+		part := partName("echo", f.head.folder, 0, document.Hash{})
+		r.must(r.shelf.put(t.Context(), part, nil))
+		f.head.Manifest = new(document.Manifest)
+		f.leave(t.Context())
+		there, err := r.shelf.has(t.Context(), part)
+		r.must(err)
+		return !there
+	}
+	if own := begin(document.ID{1}); own.head.folder == own.head.id.String() || !dropped(own) {
+		t.Errorf("a transfer begins in %s, or its parts stay", own.head.folder)
+	}
+	older := document.ID{2}
+	r.must(r.shelf.put(t.Context(), partName("echo", older.String(), 1, document.Hash{}), nil))
+	if resumed := begin(older); resumed.head.folder != older.String() || dropped(resumed) {
+		t.Errorf("an older gateway's transfer goes on in %s, or its parts are destroyed", resumed.head.folder)
+	}
+}

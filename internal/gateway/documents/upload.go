@@ -211,7 +211,7 @@ func (u *upload) leave(ctx context.Context, named bool, why error) {
 	case !named && u.id == (document.ID{}): // Nobody can resume it.
 		_ = u.shelf.destroy(ctx, partsOf(u.service, u.folder))
 	case isFull(why):
-		_, _ = u.shelf.abandon(ctx, u.service, u.folder)
+		_, _ = u.shelf.abandonUpload(ctx, u.service, u.folder)
 	default:
 		// The gateway may have been paused while the upload was finished and erased elsewhere, or swept.
 		if u.shelf.mark(ctx, u.service, u.folder, openMark) == nil {

@@ -157,3 +157,18 @@ func TestA5ABookmarkThatGoesBackHasTheWholeLogCheckedAgain(t *testing.T) {
 		t.Error("while erasures go on, the backup is not noticed")
 	}
 }
+
+func TestA5ABackupWithNoBookmarkIsNoticed(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	u := r.upload()
+	r.ledger.erase(u.id)
+	_, err := r.carryOutErasures(t.Context())
+	r.must(err)
+	if r.sample(t.Context()); len(r.putBack) > 0 {
+		t.Fatal("a sound store is taken for a backup")
+	}
+	r.must(r.shelf.put(t.Context(), u.folderName()+headName, nil))
+	if r.sample(t.Context()); len(r.putBack) == 0 {
+		t.Error("the head that has come back is not noticed")
+	}
+}

@@ -72,13 +72,21 @@ func (d directory) checkRoot() error {
 	return nil
 }
 
-// inMarked runs a request in the very folder in which it has found the mark, whatever is unmounted meanwhile.
-func inMarked[T any](ctx context.Context, d directory, request func(*os.Root) (T, error)) (T, error) {
+// olderLandmark is in every store that release 0.7.0 has written, which may have no room for a mark.
+const olderLandmark = "~loose"
+
+// inMarked runs a request in the very folder in which it has found the mark, whatever is unmounted meanwhile. The
+// request gets the name that its object has there.
+func inMarked[T any](
+	ctx context.Context, d directory, name string, request func(folder *os.Root, name string) (T, error),
+) (T, error) {
 	return within(ctx, d, func() (none T, _ error) {
 		folder, err := os.OpenRoot(d.folder())
 		if err == nil {
 			defer folder.Close()
-			_, err = folder.Stat(MarkName)
+			if _, err = folder.Stat(MarkName); errors.Is(err, fs.ErrNotExist) {
+				_, err = folder.Lstat(olderLandmark)
+			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			err = cmp.Or(d.checkRoot(), ErrUnmarked)
@@ -86,12 +94,24 @@ func inMarked[T any](ctx context.Context, d directory, request func(*os.Root) (T
 		if err != nil {
 			return none, err
 		}
-		return request(folder)
+		// A service's folder may be a link to another disk.
+		first, rest, deeper := strings.Cut(name, "/")
+		if info, err := folder.Lstat(first); !deeper || err != nil || info.Mode()&fs.ModeSymlink == 0 {
+			return request(folder, path.Clean(name))
+		}
+		linked, err := os.OpenRoot(filepath.Join(d.folder(), first))
+		if err != nil {
+			return none, errors.New("a link in the directory of documents cannot be followed: " + err.Error())
+		}
+		defer linked.Close()
+		return request(linked, path.Clean(rest))
 	})
 }
 
 func (d directory) Put(ctx context.Context, name string, content []byte) error {
-	_, err := inMarked(ctx, d, func(folder *os.Root) (any, error) { return nil, put(folder, name, content) })
+	_, err := inMarked(ctx, d, name, func(folder *os.Root, name string) (any, error) {
+		return nil, put(folder, name, content)
+	})
 	return err
 }
 
@@ -132,7 +152,7 @@ func syncIn(folder *os.Root, name string) error {
 }
 
 func (d directory) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
-	return inMarked(ctx, d, func(folder *os.Root) ([]byte, error) {
+	return inMarked(ctx, d, name, func(folder *os.Root, name string) ([]byte, error) {
 		file, err := folder.Open(name)
 		if err != nil {
 			return nil, err
@@ -146,13 +166,13 @@ func (d directory) Get(ctx context.Context, name string, buffer []byte) ([]byte,
 	})
 }
 
-func (d directory) List(ctx context.Context, name string) ([]Object, error) {
-	return inMarked(ctx, d, func(folder *os.Root) (objects []Object, err error) {
-		err = fs.WalkDir(folder.FS(), path.Clean(name), func(name string, entry fs.DirEntry, err error) error {
+func (d directory) List(ctx context.Context, listed string) ([]Object, error) {
+	return inMarked(ctx, d, listed, func(folder *os.Root, top string) (objects []Object, err error) {
+		err = fs.WalkDir(folder.FS(), top, func(name string, entry fs.DirEntry, err error) error {
 			var info fs.FileInfo
 			if err == nil && !entry.IsDir() && !strings.HasSuffix(name, unfinishedSuffix) {
 				if info, err = entry.Info(); err == nil {
-					objects = append(objects, Object{name, info.Size(), info.ModTime()})
+					objects = append(objects, Object{listed + strings.TrimPrefix(name, top+"/"), info.Size(), info.ModTime()})
 				}
 			}
 			if errors.Is(err, fs.ErrNotExist) {
@@ -165,8 +185,8 @@ func (d directory) List(ctx context.Context, name string) ([]Object, error) {
 }
 
 func (d directory) Destroy(ctx context.Context, name string, spared ...string) error {
-	_, err := inMarked(ctx, d, func(folder *os.Root) (any, error) {
-		err := destroy(folder, path.Clean(name), spared)
+	_, err := inMarked(ctx, d, name, func(folder *os.Root, there string) (any, error) {
+		err := destroy(folder, there, spared)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("destroy %s: %w", name, err)
 		}
@@ -193,6 +213,9 @@ func destroy(folder *os.Root, name string, spared []string) error {
 
 func (d directory) Mark(ctx context.Context) (string, error) {
 	mark, err := d.Get(ctx, MarkName, make([]byte, markBytes))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrUnmarked
+	}
 	return string(mark), err
 }
 
