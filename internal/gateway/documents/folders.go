@@ -61,8 +61,8 @@ func folderAfter(domain string, seed []byte) string {
 
 func nextFolder(folder string) string { return folderAfter("next", []byte(folder)) }
 
-// isShared reports whether a gateway of release 0.7.0 may fetch into a folder. It heeds no record, so that folder cannot
-// be abandoned. A transfer then begins in the next, unless such a gateway has begun it.
+// isShared reports whether a gateway of release 0.7.0 may fetch into a folder. It heeds no record, so that folder
+// cannot be abandoned. A transfer then begins in the next, unless such a gateway has begun it.
 func (k *Keeper) isShared(name copyName, folder string) bool {
 	return folder == name.id.String() && k.gateway.Registry().InForce().Rules < registry.GuardedRules
 }

@@ -172,7 +172,8 @@ func (d directory) List(ctx context.Context, listed string) ([]Object, error) {
 			var info fs.FileInfo
 			if err == nil && !entry.IsDir() && !strings.HasSuffix(name, unfinishedSuffix) {
 				if info, err = entry.Info(); err == nil {
-					objects = append(objects, Object{listed + strings.TrimPrefix(name, top+"/"), info.Size(), info.ModTime()})
+					name = listed + strings.TrimPrefix(name, top+"/")
+					objects = append(objects, Object{name, info.Size(), info.ModTime()})
 				}
 			}
 			if errors.Is(err, fs.ErrNotExist) {
