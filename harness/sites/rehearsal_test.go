@@ -81,6 +81,7 @@ func TestARehearsalLeavesTheArchiveAndThePeersAlone(t *testing.T) {
 		log, _ := os.ReadFile(restored.Layout.Log("relay-1"))
 		return strings.Contains(string(log), "bad certificate")
 	})
+	restored.Expect("member publish port --new-key", 1, "a rehearsal publishes no record")
 	backup := filepath.Join(t.TempDir(), "backup")
 	restored.OK("backup", "port", backup)
 	restored.Stop("port.node0", "port.node1", "port.gateway0", "relay-1")

@@ -593,6 +593,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
+- [rehearsals-record-reaches-the-real-members](rehearsals-record-reaches-the-real-members.md): A rehearsal's record reached the real members.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
 - [rehearsal-erases-the-real-documents](rehearsal-erases-the-real-documents.md): A rehearsal erased the real ledger's documents.
 - [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.

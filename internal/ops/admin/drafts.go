@@ -3,8 +3,12 @@ package admin
 import (
 	"context"
 	"crypto"
+	"errors"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -31,11 +35,26 @@ func (a *Admin) Publish(
 	})
 	if err != nil || change.SetMember == nil {
 		return record, 0, err
+	} else if err := a.checkReal(ctx); err != nil {
+		return nil, 0, err
 	} else if takesDrafts(current, a.Ledger.Name) && !current.IsAnnouncement(a.Ledger.Name, change) {
 		return a.enterOnceApproved(ctx, current, change, key)
 	}
 	height, err = a.submit(ctx, current, change)
 	return record, height, err
+}
+
+// checkReal keeps a record from a rehearsal. It would have the real key, so any peer that came by it would take it.
+func (a *Admin) checkReal(ctx context.Context) error {
+	if !a.Ledger.Traits().Consensus {
+		return nil
+	}
+	response, err := a.Documents(ctx, new(ledgerv1.DocumentsRequest))
+	if in, _ := generation.Parse(response.GetGeneration()); in.Rehearsal { // Nodes of 0.7.0 name none.
+		return hint.Next(errors.New("a rehearsal publishes no record, since the real members would take it"),
+			"nothing was published: try this command on a network of its own")
+	}
+	return err
 }
 
 // enterOnceApproved proposes a record's draft, and brings the signed record once that has its approvals.
