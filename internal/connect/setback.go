@@ -3,6 +3,8 @@ package connect
 import (
 	"context"
 	"log/slog"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +15,28 @@ import (
 // last try also hung share another. Those that hung and then got no turn there share a third. So no kind holds up a
 // sound pair, and one lost request waits for no pair whose last try hung. If there are too few for that, the three
 // kinds together still leave one.
-type Retries struct{ all, retrying, failed, hung, missed ration }
+//
+// A pair that hangs is known only after its first try. So the pairs of one other ledger also leave a few connections.
+type Retries struct {
+	all, retrying, failed, hung, missed ration
+	// peers has a *ration for each other ledger.
+	peers sync.Map
+}
+
+// One in so many connections is left. More would slow a service that has only one peer.
+const leftOneIn = 16
+
+func (r *Retries) ofPeer(pair string) *ration {
+	var peer string
+	if words := strings.Fields(pair); len(words) > 2 {
+		peer, _, _ = strings.Cut(words[2], "/")
+	}
+	share, found := r.peers.Load(peer)
+	if all := cap(r.all.places); !found {
+		share, _ = r.peers.LoadOrStore(peer, &ration{places: make(chan struct{}, all-all/leftOneIn)})
+	}
+	return share.(*ration)
+}
 
 // NewRetries returns those of a connector with so many connections.
 func NewRetries(connections int) *Retries {
@@ -61,13 +84,16 @@ type Setback struct {
 // Try runs a step that needs a connection, and tells it how many pairs want each of those that it could have had.
 func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err error) {
 	resume := func() {}
-	timed := func(retrying int) error {
+	connected := func(waiting int) error {
 		return s.Retries.all.with(ctx, func(crowd int) error {
 			resume()
 			began := time.Now()
 			defer func() { s.hung, s.missed = time.Since(began) > longestPause, false }()
-			return step(max(crowd, retrying))
+			return step(max(crowd, waiting))
 		})
+	}
+	timed := func(retrying int) error {
+		return s.Retries.ofPeer(s.Pair).with(ctx, func(crowd int) error { return connected(max(crowd, retrying)) })
 	}
 	again := func(crowd int) error {
 		return s.Retries.retrying.with(ctx, func(int) error { return timed(crowd) })

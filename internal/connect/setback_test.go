@@ -3,6 +3,7 @@ package connect
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -92,4 +93,21 @@ func TestFailingPairsLeaveOneOfAFewConnections(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneLedgersFirstTriesThatHangHoldUpNoOtherLedgersP14(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		retries := NewRetries(16)
+		for lane := range 200 {
+			s := &Setback{Pair: fmt.Sprint("south/desk from north/echo lane ", lane), Retries: retries}
+			go func() { _ = s.Try(t.Context(), func(int) error { <-t.Context().Done(); return nil }) }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		sound := &Setback{Pair: "south/desk from east/echo lane 0", Retries: retries}
+		if err := sound.Try(ctx, func(int) error { return nil }); err != nil {
+			t.Errorf("the other ledger's pair gets no connection: %v", err)
+		}
+	})
 }

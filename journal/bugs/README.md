@@ -295,6 +295,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [hung-member-stops-others-documents](hung-member-stops-others-documents.md): One member that hung stopped documents between two others.
+- [hung-offers-hold-up-another-ledger](hung-offers-hold-up-another-ledger.md): One ledger's hung offers took all of a connector's connections.
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,7 +16,9 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/logintest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -28,14 +31,40 @@ func wantRefused(n *testnet.Net, c *client.Client) {
 	}
 }
 
-func TestAClientAsksItsIssuerAgainOnceItsTokenIsRefusedN4(t *testing.T) {
-	n, issuer := withIssuer(t)
-	issuer.LifeMS.Store(time.Hour.Milliseconds())
+func lasting(n *testnet.Net, issuer *logintest.Issuer, life time.Duration) func(context.Context) (string, error) {
+	issuer.LifeMS.Store(life.Milliseconds())
 	source, err := client.OIDC{
 		Issuer: issuer.URL, ClientID: "payroll",
 		Secret: func(context.Context) (string, error) { return logintest.Secret, nil },
 	}.TokenSource(n.Ctx)
 	n.Must(err)
+	return source
+}
+
+func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing.T) {
+	t.Parallel()
+	issuer, plan := logintest.NewIssuer(t).Trust(), testnet.Ledger("port")
+	plan.FinalityMS = 4000
+	n := testnet.StartWith(t, func(p netfile.Process) []string {
+		if p.Role != netfile.RoleGateway {
+			return nil
+		}
+		return []string{"--oidc-issuer", issuer.URL, "--oidc-audience", logintest.Audience}
+	}, plan)
+	n.OK("admin", "token", "create", "port", "pay", "--services", "echo",
+		"--oidc-issuer", issuer.URL, "--oidc-subject", "payroll")
+	c := open(n, "port", client.Config{TokenSource: lasting(n, issuer, 2*time.Second)})
+	_, err := c.Info(n.Ctx)
+	n.Must(err)
+	ctx, cancel := context.WithTimeout(n.Ctx, 15*time.Second)
+	defer cancel()
+	_, err = c.Withdraw(ctx, "echo", "k")
+	openbug.Shows(t, "A login that lasts less than its ledger's finality gets no answer to most writes", err)
+}
+
+func TestAClientAsksItsIssuerAgainOnceItsTokenIsRefusedN4(t *testing.T) {
+	n, issuer := withIssuer(t)
+	source := lasting(n, issuer, time.Hour)
 	old, err := source(n.Ctx)
 	n.Must(err)
 	c := open(n, "port", client.Config{TokenSource: source, Gateways: n.Gateways("port")[:1]})
@@ -126,4 +155,20 @@ func TestAGatewayThatWakesCallsNoTokenExpiredThatWasExtendedA21(t *testing.T) {
 func TestAStreamEndsForGoodWithItsTokenA21(t *testing.T) {
 	t.Parallel()
 	wantBadToken(t, streamOfABriefToken(start(t))(), "the token has expired")
+}
+
+func TestATokenFileThatCannotBeReadAgainIsNamedN4(t *testing.T) {
+	file := write(t, "token", "old")
+	source, err := client.TokenFile(file)
+	if err == nil {
+		err = os.Chmod(write(t, file, "new"), 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if token, err := source(t.Context()); token == "old" && err == nil {
+		wrong = errors.New("the old token is still given, with no error")
+	}
+	openbug.Shows(t, "A renewed token file that other users may read is passed over in silence", wrong)
 }
