@@ -106,8 +106,9 @@ func findProposal(waiting []proposal, change registry.Change) int {
 	return slices.IndexFunc(waiting, func(p proposal) bool { return p.change == digest })
 }
 
-// overtake follows a change that was made. It lapses those that wait with the same subject, or with consents to what
-// they would no longer do. It voids for good the signatures of a key that is no admin's any more.
+// overtake follows a change that was made. It lapses those that wait with the same subject, with consents to what
+// they would no longer do, or that name former admins.
+// It voids for good the signatures of a key that is no admin's any more.
 func (b *Block) overtake(made registry.Change) {
 	ledger := b.broker.config.Ledger
 	subject := made.Subject(ledger)
@@ -117,7 +118,8 @@ func (b *Block) overtake(made registry.Change) {
 		mustDecode("waiting change", err)
 		signers := len(entry.Signers())
 		switch b.voidFormer(&entry); {
-		case change.Subject(ledger) == subject, lacksConsent(&entry, b.settings.Statement(ledger, change)):
+		case change.Subject(ledger) == subject, lacksConsent(&entry, b.settings.Statement(ledger, change)),
+			b.settings.NamesFormerAdmins(ledger, change):
 			b.conclude(&entry, registry.Lapsed)
 		case len(entry.Signers()) < signers:
 			b.writeLog(&entry)

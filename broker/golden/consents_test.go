@@ -78,3 +78,24 @@ func endorsedWithoutConsents(w *world) {
 	}
 	w.is(w.a.View().Registry().Member("new").Number, 1)
 }
+
+// An admin is replaced while the first record that names the admins waits, under the same record key and a new one.
+func firstRecordOfFormerAdmins(w *world) {
+	w.change(w.a, registry.Change{SetMember: signedRecord("a", "a", 1, member.Appendix{})})
+	w.requireTwoAdmins()
+	naming := func(key string) registry.Change {
+		record := signedRecord("a", key, 2, member.Appendix{})
+		record = record.Naming(w.a.View().Registry().ToName("a", record.Key, 2))
+		record.Sign(brokertest.Key(key))
+		return registry.Change{SetMember: record}
+	}
+	for _, key := range []string{"a", "fresh"} {
+		stale := naming(key)
+		approve := w.propose("admin", stale)
+		w.is(w.propose("admin", keyOfAdmin("third", "after "+key))(), registry.Made)
+		w.is(approve(), registry.Lapsed)
+		w.is(w.propose("admin", stale)(), registry.Refused)
+	}
+	w.is(w.propose("admin", naming("a"))(), registry.Made)
+	w.is(w.a.View().Registry().NamesItsAdmins("a"), true)
+}

@@ -29,8 +29,9 @@ var storiesSince = map[uint32]map[string]story{
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
 		"settled document": {play: settledDocument}, "leg outlives two": {play: legOutlivesTwo},
-		"named admins":              {play: namedAdmins},
-		"endorsed without consents": {play: endorsedWithoutConsents},
+		"named admins":                  {play: namedAdmins},
+		"endorsed without consents":     {play: endorsedWithoutConsents},
+		"first record of former admins": {play: firstRecordOfFormerAdmins},
 	},
 }
 

@@ -246,6 +246,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-drawn-key-looks-up-ended-calls](first-drawn-key-looks-up-ended-calls.md): A PostgreSQL pair's first drawn key waited for a look-up of ended calls.
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
+- [first-record-names-a-replaced-admin](first-record-names-a-replaced-admin.md): The first record that named admins could name a replaced one.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [folders-name-destroys-a-document](folders-name-destroys-a-document.md): Naming an upload's folder as an ID destroyed its document.
 - [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.

@@ -2,10 +2,8 @@ package registry
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater.example/ferry/internal/wire/member"
 )
@@ -126,13 +124,33 @@ func (r *Registry) CheckApprovers(ledger string, change Change) error {
 	if r.Handover(ledger, change) != nil && len(r.Handovers) >= member.MostSuccessions {
 		return fmt.Errorf("the admins have changed %d times since the last record, so publish one first",
 			len(r.Handovers))
-	} else if !r.follows(ledger, change) || r.Versions.Rules < GuardedRules {
-		return nil
 	}
-	record, present := change.SetMember, r.Succession(ledger).Present()
-	var outdated error
-	if present.Need > 0 && !slices.Equal(record.Succession().Present().Statement(record), present.Statement(record)) {
-		outdated = errors.New("the record does not name the present admins")
+	// A ledger that needs one admin is about to need as many as its record names.
+	need := r.Need()
+	if need == 1 && change.SetMember != nil {
+		need = change.SetMember.Succession().Present().Need
 	}
-	return cmp.Or(outdated, record.ApprovedAfter(r.Member(ledger)))
+	if r.namesOthers(ledger, change, need) {
+		return errors.New("the record does not name the present admins")
+	} else if r.follows(ledger, change) && r.Versions.Rules >= GuardedRules {
+		return change.SetMember.ApprovedAfter(r.Member(ledger))
+	}
+	return nil
+}
+
+// NamesFormerAdmins reports whether a waiting record of the ledger's was drafted before its admins changed.
+func (r *Registry) NamesFormerAdmins(ledger string, change Change) bool {
+	return r.namesOthers(ledger, change, r.Need())
+}
+
+func (r *Registry) namesOthers(ledger string, change Change, need int) bool {
+	record := change.SetMember
+	if record == nil || record.Name != ledger || r.Versions.Rules < GuardedRules {
+		return false
+	}
+	named, present := record.Succession().Present(), r.Succession(ledger).Present()
+	if r.follows(ledger, change) && present.Need > 0 {
+		return !bytes.Equal(named.Statement(record), present.Statement(record))
+	}
+	return named.Need > 0 && !named.SameAs(r.approvers(need))
 }
