@@ -22,7 +22,7 @@ So the only safe deletion is of a name that will never be used again.
 
 - **A folder for each want** needs no record. But two calls with one document would fetch it twice, and a late head could point at a folder that had been dropped.
 - **A lock** leaves a document blocked for good when its holder dies, or is unsafe once it is broken.
-- **A chain of folders** was chosen. Each is sealed or abandoned, by writing one record and then looking for the other. It costs a transfer two listings and a write.
+- **A chain of folders** was chosen. Each is sealed or abandoned, by writing one record and then looking for the other. It costs a transfer three listings and two writes.
 
 A sealed folder is never abandoned, since a paused gateway might still write its head. A transfer therefore reads its want again just before it seals. If the call ends between that view, which is a finality delay old, and the block that would have taken
 the arrival, the document is whole and uncharged, and is swept after a day as an upload is. To abandon a sealed folder on the ledger's word would need readers that pass over a stale head, and older gateways do not. That was not built.

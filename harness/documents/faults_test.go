@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -122,7 +123,10 @@ func TestA5AnErasureReachesABucketsOldVersions(t *testing.T) {
 	w.expectContent(w.customs, id, content)
 	// Two gateways may write the same part, and an operator may delete one in the ordinary way.
 	for object := range s3.ListObjects(w.Ctx, miniotest.Bucket,
-		minio.ListObjectsOptions{Prefix: "customs/echo/" + id, Recursive: true}) {
+		minio.ListObjectsOptions{Prefix: "customs/echo/", Recursive: true}) {
+		if !strings.Contains(object.Key, id) && object.Size < mib {
+			continue
+		}
 		_, err := s3.CopyObject(w.Ctx, minio.CopyDestOptions{Bucket: miniotest.Bucket, Object: object.Key,
 			ReplaceMetadata: true},
 			minio.CopySrcOptions{Bucket: miniotest.Bucket, Object: object.Key})

@@ -6,6 +6,6 @@
 
 **Cause.** To abandon a folder is safe only if every writer heeds the record, and release 0.7.0 does not.
 
-**Fix.** Such a gateway fetches only into the folder of the ID. Under rules 7 that folder is never abandoned, and a newer gateway begins in the next of the chain, unless an older one has begun. What an older one leaves unfinished is swept as it was before. An older gateway must not run under rules 8.
+**Fix.** Such a gateway fetches only into the folder of the ID. That folder is never abandoned, and a newer gateway begins in the next of the chain, unless an older one has begun. What an older one leaves unfinished is swept as it was before. The first fix did this only under rules 7, but an older gateway starts under rules 8 too. A transfer costs one more listing and one more write.
 
 **Test.** `TestNoFolderThatAnOlderGatewayFetchesIntoIsAbandoned`.

@@ -235,15 +235,11 @@ func (f *fetch) chooseFolder(ctx context.Context) error {
 		return err
 	}
 	home := f.head.id.String()
-	first := home
-	if f.isShared(f.head.copyName, home) {
-		if begun, err := f.shelf.parts(ctx, f.head.service, home); err != nil {
-			return err
-		} else if len(begun) == 0 {
-			first = nextFolder(home)
-		}
+	begun, err := f.shelf.parts(ctx, f.head.service, home)
+	if f.head.folder = home; err == nil && len(begun) == 0 {
+		f.head.folder, _, err = f.shelf.present(ctx, f.head.service, nextFolder(home))
 	}
-	if f.head.folder, _, err = f.shelf.present(ctx, f.head.service, first); err == nil && f.head.folder != home {
+	if err == nil && f.head.folder != home {
 		err = f.shelf.index(ctx, f.head.copyName, f.head.folder)
 	}
 	if err == nil {

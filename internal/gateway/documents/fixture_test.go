@@ -87,11 +87,11 @@ func (h *hooked) Put(ctx context.Context, name string, content []byte) error {
 	return h.Place.Put(ctx, name, content)
 }
 
-func (h *hooked) Destroy(ctx context.Context, folder string, spared ...string) error {
+func (h *hooked) Destroy(ctx context.Context, folder string) error {
 	if err := h.before("destroy", folder); err != nil {
 		return err
 	}
-	return h.Place.Destroy(ctx, folder, spared...)
+	return h.Place.Destroy(ctx, folder)
 }
 
 func (h *hooked) Try(ctx context.Context) (time.Time, error) {

@@ -9,15 +9,16 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/wire/document"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Parts are gathered in a folder, which then is either sealed for one document or abandoned. Both are for good. Each
 // writes its record before it looks for the other's, so a folder that has got a head is never abandoned, however long
 // a gateway is paused. Only an erasure destroys a sealed folder.
 //
-// A transfer begins in the folder of its ID, and an upload in one that its salt names. After an abandoned folder comes
-// the next of a chain. All have the form of an ID, so only the records tell what a name is.
+// An upload begins in a folder that its salt names, and after an abandoned folder comes the next of a chain. A gateway
+// of release 0.7.0 fetches into the folder of the ID and heeds no record, so that folder is never abandoned. A transfer
+// begins in the next, unless such a gateway has begun it. All have the form of an ID, so only the records tell what a
+// name is.
 const (
 	recordsFolder = "~names/"
 	// A folder's records are the IDs for which it was sealed, and this.
@@ -60,12 +61,6 @@ func folderAfter(domain string, seed []byte) string {
 }
 
 func nextFolder(folder string) string { return folderAfter("next", []byte(folder)) }
-
-// isShared reports whether a gateway of release 0.7.0 may fetch into a folder. It heeds no record, so that folder
-// cannot be abandoned. A transfer then begins in the next, unless such a gateway has begun it.
-func (k *Keeper) isShared(name copyName, folder string) bool {
-	return folder == name.id.String() && k.gateway.Registry().InForce().Rules < registry.GuardedRules
-}
 
 // homeOf is the first folder of an upload.
 func homeOf(label *document.Label) string {
@@ -124,8 +119,7 @@ func (s shelf) abandon(ctx context.Context, service, folder string) (abandoned b
 	if r, err := s.records(ctx, service, folder); err != nil || len(r.claims) > 0 {
 		return false, err
 	}
-	// The head of a later transfer lies in the first one's folder.
-	destroy := func() error { return s.destroy(ctx, partsOf(service, folder), headName) }
+	destroy := func() error { return s.destroy(ctx, partsOf(service, folder)) }
 	err := s.putOrMakeRoom(ctx, recordsOf(service, folder)+abandonedRecord, destroy)
 	if err != nil {
 		return false, err

@@ -167,11 +167,11 @@ func (o *owned) Put(ctx context.Context, name string, content []byte) error {
 	return o.note(ctx, o.place.Put(ctx, name, content))
 }
 
-func (o *owned) Destroy(ctx context.Context, folder string, spared ...string) error {
+func (o *owned) Destroy(ctx context.Context, folder string) error {
 	if err := o.hold(ctx); err != nil {
 		return err
 	}
-	return o.note(ctx, o.place.Destroy(ctx, folder, spared...))
+	return o.note(ctx, o.place.Destroy(ctx, folder))
 }
 
 func (o *owned) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {

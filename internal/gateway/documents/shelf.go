@@ -130,10 +130,10 @@ func (s shelf) list(ctx context.Context, folder string) ([]blob.Object, error) {
 	return s.store.List(ctx, folder)
 }
 
-func (s shelf) destroy(ctx context.Context, folder string, spared ...string) error {
+func (s shelf) destroy(ctx context.Context, folder string) error {
 	ctx, cancel := context.WithTimeout(ctx, destroyWait)
 	defer cancel()
-	return s.store.Destroy(ctx, folder, spared...)
+	return s.store.Destroy(ctx, folder)
 }
 
 // listAll is list for a folder that grows with the store.

@@ -245,7 +245,7 @@ func (k *Keeper) dropTransfer(ctx context.Context, name copyName, folder string)
 	}
 	if parts, err := k.shelf.parts(ctx, name.service, folder); err != nil || len(parts) == 0 {
 		return err == nil, err
-	} else if k.isShared(name, folder) {
+	} else if folder == name.id.String() {
 		return false, errShared
 	}
 	return k.shelf.abandon(ctx, name.service, folder)

@@ -26,8 +26,8 @@ type Store interface {
 	Get(ctx context.Context, name string, buffer []byte) ([]byte, error)
 	// List returns all that is in a folder, at any depth, or fails.
 	List(ctx context.Context, folder string) ([]Object, error)
-	// Destroy leaves no version of anything in a folder, but for the objects there whose last names are given.
-	Destroy(ctx context.Context, folder string, spared ...string) error
+	// Destroy leaves no version of anything in a folder.
+	Destroy(ctx context.Context, folder string) error
 }
 
 // MarkName is that of the object which says whose a store is.

@@ -104,14 +104,8 @@ func (b *bucket) List(ctx context.Context, folder string) (objects []Object, _ e
 }
 
 // Destroy deletes each version by its ID, which leaves no marker, and then sees that none is left.
-func (b *bucket) Destroy(ctx context.Context, folder string, spared ...string) error {
-	doomed := func() ([]minio.ObjectInfo, error) {
-		versions, err := b.list(ctx, folder, true)
-		return slices.DeleteFunc(versions, func(version minio.ObjectInfo) bool {
-			return slices.Contains(spared, strings.TrimPrefix(version.Key, b.prefix+folder))
-		}), err
-	}
-	versions, err := doomed()
+func (b *bucket) Destroy(ctx context.Context, folder string) error {
+	versions, err := b.list(ctx, folder, true)
 	if err != nil || len(versions) == 0 {
 		return err
 	}
@@ -127,7 +121,7 @@ func (b *bucket) Destroy(ctx context.Context, folder string, spared ...string) e
 	if err := deleting.Wait(); err != nil {
 		return fmt.Errorf("the bucket keeps a version of %s, and must have no lock: %w", folder, err)
 	}
-	if versions, err = doomed(); len(versions) > 0 {
+	if versions, err = b.list(ctx, folder, true); len(versions) > 0 {
 		err = cmp.Or(err, fmt.Errorf("the bucket still has %d versions under %s", len(versions), folder))
 	}
 	return err

@@ -185,31 +185,18 @@ func (d directory) List(ctx context.Context, listed string) ([]Object, error) {
 	})
 }
 
-func (d directory) Destroy(ctx context.Context, name string, spared ...string) error {
+func (d directory) Destroy(ctx context.Context, name string) error {
 	_, err := inMarked(ctx, d, name, func(folder *os.Root, there string) (any, error) {
-		err := destroy(folder, there, spared)
+		err := folder.RemoveAll(there)
+		if err == nil {
+			err = syncIn(folder, path.Dir(there))
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("destroy %s: %w", name, err)
 		}
 		return nil, nil
 	})
 	return err
-}
-
-func destroy(folder *os.Root, name string, spared []string) error {
-	if len(spared) == 0 {
-		if err := folder.RemoveAll(name); err != nil {
-			return err
-		}
-		return syncIn(folder, path.Dir(name))
-	}
-	entries, err := fs.ReadDir(folder.FS(), name)
-	for _, entry := range entries {
-		if !slices.Contains(spared, entry.Name()) {
-			err = errors.Join(err, folder.RemoveAll(path.Join(name, entry.Name())))
-		}
-	}
-	return cmp.Or(err, syncIn(folder, name))
 }
 
 func (d directory) Mark(ctx context.Context) (string, error) {
