@@ -101,7 +101,7 @@ func (s memberService) MoveArchive(
 		Running: s.config.History.Place == place && !s.streams.paused.Load(),
 	}
 	if response.GetMoved() {
-		return response, nil
+		return response, checkPlace(ctx, placement, now)
 	}
 	lacking := s.moves.add(current, registry.Key(caller), moveRequest{place, request.GetVersioned(), time.Now()})
 	if response.LackingAdmins = uint32(lacking); lacking > 0 {
@@ -110,11 +110,18 @@ func (s memberService) MoveArchive(
 	next := &memberv1.Archive{
 		Place: place, Versioned: request.GetVersioned(), OffSite: true, Bound: true, Edition: request.GetEdition(),
 	}
-	if err := placement.Check(ctx, next); err != nil {
-		return nil, connect.Errorf(connect.CodeFailedPrecondition, "it could not sign through that archive: %v", err)
+	if err := checkPlace(ctx, placement, next); err != nil {
+		return nil, err
 	} else if next.GetEdition() == 0 {
 		return response, nil
 	}
 	response.Moved, response.Running = true, false
 	return response, placement.Move(next)
+}
+
+func checkPlace(ctx context.Context, placement Placement, archive *memberv1.Archive) error {
+	if err := placement.Check(ctx, archive); err != nil {
+		return connect.Errorf(connect.CodeFailedPrecondition, "it could not sign through that archive: %v", err)
+	}
+	return nil
 }

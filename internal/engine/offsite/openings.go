@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/files"
 )
 
@@ -72,6 +74,22 @@ func (o *Openings) once(gate opening, open func(hasLeft bool) error) error {
 		return err
 	}
 	_, err = o.change(func(n *notes) { n.Open = append(slices.DeleteFunc(n.Open, gate.isSame), gate) })
+	return err
+}
+
+// CheckKept fails if a site has lost a gate that the node has open there.
+func (o *Openings) CheckKept(ctx context.Context, site Site) error {
+	noted, err := o.change(func(*notes) {})
+	for _, gate := range noted.Open {
+		if gate.Location != site.location() || gate.Left {
+			continue
+		}
+		if _, _, err := (folder{Site: &site}).getGate(ctx, gate.Name); archive.IsLoss(err) {
+			return errNoGate
+		} else if err != nil {
+			return err
+		}
+	}
 	return err
 }
 

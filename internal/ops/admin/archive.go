@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +15,6 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -34,8 +35,8 @@ type ArchiveMove struct {
 	Unmoved map[string]string `json:"unmoved"`
 }
 
-// MoveArchive binds the ledger to a bucket. It moves no node unless a quorum can sign through that, and fails unless as
-// many have then moved. The others follow those by themselves.
+// MoveArchive binds the ledger to a bucket. It moves no node unless a quorum of validators can sign through that, and
+// fails unless as many have then moved. The others follow those by themselves.
 func (a *Admin) MoveArchive(ctx context.Context, place string, versioned bool) (ArchiveMove, error) {
 	nodes := a.Ledger.Nodes
 	trial := &memberv1.MoveArchiveRequest{Place: place, Versioned: versioned}
@@ -44,26 +45,29 @@ func (a *Admin) MoveArchive(ctx context.Context, place string, versioned bool) (
 	for i, node := range nodes {
 		asking.Go(func() { answers[i], failures[i] = a.askToMove(ctx, node, trial) })
 	}
+	seating, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	seats, unseated := directory.InOffice(seating, directory.Of(a.network, a.Ledger).KeptIn(a.layout), a.Key())
 	asking.Wait()
-	var editions []uint64
+	editions := map[string]int64{}
 	var lacking uint32
 	for i, answer := range answers {
 		if more := answer.GetLackingAdmins(); more > 0 {
 			lacking, failures[i] = max(lacking, more), fmt.Errorf("%s waits for %d more admins", nodes[i].Name, more)
 		} else if failures[i] == nil {
-			editions = append(editions, answer.GetEdition())
+			editions[nodes[i].Name] = int64(answer.GetEdition())
 		}
 	}
-	// Spares need not be running.
-	seats := min(len(nodes), len(a.Ledger.LatestValidators()))
-	if len(editions) < quorum.Threshold(seats) && lacking > 0 {
+	isQuorum := func(names []string) bool { return unseated == nil && seats.Count(names...) >= seats.Quorum() }
+	if able := slices.Collect(maps.Keys(editions)); !isQuorum(able) && lacking > 0 {
 		return ArchiveMove{}, fmt.Errorf("%w:\n%w", ErrFewAdmins, errors.Join(failures...))
-	} else if len(editions) < quorum.Threshold(seats) {
-		return ArchiveMove{}, fmt.Errorf("nothing has moved, since too few nodes could:\n%w", errors.Join(failures...))
+	} else if !isQuorum(able) {
+		return ArchiveMove{}, fmt.Errorf("nothing has moved, since too few validators could:\n%w",
+			cmp.Or(errors.Join(failures...), unseated))
 	}
 	// A liar's edition may be any.
-	slices.Sort(editions)
-	edition := editions[len(editions)-1-quorum.Faulty(seats)] + 1
+	reached, _ := seats.Reached(editions)
+	edition := uint64(reached) + 1
 	order := &memberv1.MoveArchiveRequest{Place: place, Versioned: versioned, Edition: edition}
 	done := ArchiveMove{Unmoved: map[string]string{}}
 	for i, node := range nodes {
@@ -76,8 +80,9 @@ func (a *Admin) MoveArchive(ctx context.Context, place string, versioned bool) (
 			done.Unmoved[node.Name] = failures[i].Error()
 		}
 	}
-	if len(done.Moved) < quorum.Threshold(seats) {
-		return done, fmt.Errorf("only %d nodes have moved:\n%w", len(done.Moved), errors.Join(failures...))
+	if !isQuorum(done.Moved) {
+		return done, fmt.Errorf("only %d validators have moved:\n%w", seats.Count(done.Moved...),
+			errors.Join(failures...))
 	}
 	return done, nil
 }

@@ -90,6 +90,15 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key crypto.Signer,
 	return p, errors.Join(err, failures)
 }
 
+// InOffice returns who holds a ledger's seats. That takes a quorum of its validators, and no new block.
+func InOffice(ctx context.Context, l Ledger, key crypto.Signer) (light.Set, error) {
+	p, err := askSeats(ctx, l, key, func(context.Context, *Link) (*struct{}, error) { return &struct{}{}, nil }, nil)
+	if len(p.seated) < p.set.Quorum() {
+		return light.Set{}, errors.Join(errors.New("too few validators answer"), err)
+	}
+	return p.set, nil
+}
+
 func pollOf[Answer any](nodes []netfile.Node, answers []*Answer, set light.Set) poll[Answer] {
 	p := poll[Answer]{set: set}
 	var names []string

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -20,7 +18,6 @@ import (
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/threads"
-	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 )
@@ -82,25 +79,6 @@ func runLedger(ctx context.Context, p *process) error {
 		}))
 	}
 	return abandonIfStuck(ctx, p, func() error { return leaveWhileStalled(ctx, p, node) })
-}
-
-// keepName refuses a network file that names another network than the one that the node has served.
-// The name is in every seal, so a ledger that took a new one could never again prove an old segment.
-func keepName(p *process) error {
-	path := filepath.Join(p.Layout.NodeState(p.Name), "network")
-	if served, _ := os.ReadFile(path); len(served) == 0 {
-		ready, record := p.Ready, sync.OnceFunc(func() {
-			if err := files.Replace(vfs.Default, path, []byte(p.Network.Name)); err != nil {
-				p.Logger.Warn("cannot record the network's name", "error", err)
-			}
-		})
-		p.Ready = func(is bool) { record(); ready(is) }
-	} else if string(served) != p.Network.Name {
-		return hint.Next(fmt.Errorf("ledger %s belongs to the network %q, but %s names %q", p.Ledger.Name, served,
-			p.Layout.File, p.Network.Name),
-			"put the name back: a network that has started cannot be renamed")
-	}
-	return nil
 }
 
 // afterLedger adds the next step to the error that ended a node.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -20,6 +21,15 @@ func historyOf(p *process) (history.Config, error) {
 		return history.Config{}, err
 	}
 	return p.openHistory()
+}
+
+// openSite is openHistory for the archive's gates and off-site blocks.
+func (p *process) openSite() (_ offsite.Site, err error) {
+	cfg := storedConfig(p)
+	if cfg.History, err = p.openHistory(); err != nil {
+		return offsite.Site{}, err
+	}
+	return cfg.Site(), nil
 }
 
 // openHistory is historyOf for a process whose ledger has the settings that are to be used.

@@ -8,8 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -103,7 +106,9 @@ type placement struct {
 
 func openPlacement(p *process, restart context.CancelCauseFunc) (*placement, error) {
 	note, _, err := p.notedArchive()
-	note = note.with(settingsOf(p.Ledger), false)
+	if note = note.with(settingsOf(p.Ledger), false); err == nil {
+		err = p.markMoved(note)
+	}
 	return &placement{p: p, restart: restart, rejoined: wake.NewSignal(), note: note}, err
 }
 
@@ -122,11 +127,13 @@ func (pl *placement) Check(ctx context.Context, to *memberv1.Archive) error {
 	if !moved.Ledger.HasBucket() {
 		return errors.New("it is no bucket")
 	}
-	past, err := moved.openHistory()
+	site, err := moved.openSite()
 	if err != nil {
 		return err
+	} else if err := site.Archive().Fences(ctx); err != nil {
+		return err
 	}
-	return past.Archive.Fences(ctx)
+	return (&offsite.Openings{Disk: vfs.Default, Dir: pl.p.Layout.NodeState(pl.p.Name)}).CheckKept(ctx, site)
 }
 
 func (pl *placement) Move(to *memberv1.Archive) error {
@@ -152,7 +159,9 @@ func (pl *placement) change(edit func(*archiveNote)) error {
 		return nil
 	}
 	next.Generation = storedGeneration(pl.p).Number
-	if err := pl.p.keepArchive(next); err != nil {
+	if err := pl.p.markMoved(next); err != nil {
+		return err
+	} else if err := pl.p.keepArchive(next); err != nil {
 		return err
 	}
 	if next.Settings != pl.note.Settings {

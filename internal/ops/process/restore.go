@@ -89,6 +89,11 @@ func Restore(
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))
 		}()
 	}
+	for _, p := range local {
+		if err := p.heedFormerPlace(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := prepareReseating(local[0], source); err != nil {
 		return nil, err
 	}

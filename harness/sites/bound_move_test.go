@@ -1,0 +1,133 @@
+package sites_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestASpareCountsForNothingInAMove(t *testing.T) {
+	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	e.addNode()
+	e.awaitHealth()
+	for _, m := range e.machines[2:] {
+		m.Stop(m.node)
+	}
+	e.Expect("admin archive port "+second.url, 1, "nothing has moved")
+
+	t.Log("a third validator is enough, though it has to start without its bucket")
+	first.lost.Store(true)
+	e.machines[2].Start()
+	e.Eventually("admin archive port "+second.url, "now sign through")
+	e.call()
+}
+
+func TestAMoveToTheSameBucketFailsOnceThatIsEmptied(t *testing.T) {
+	dir := t.TempDir()
+	bucket := frontedBucketIn(t, dir, func(*http.Request) {})
+	e := newEstateIn(t, bucket)
+	e.Expect("admin archive port "+bucket, 0)
+	for _, m := range e.machines {
+		m.Stop(m.node)
+	}
+	e.empty(dir)
+	for _, m := range e.machines {
+		m.Start()
+	}
+	e.Eventually("doctor", "lost this validator's gate")
+	e.Expect("admin archive port "+bucket, 1, "nothing has moved", "a new place")
+	e.Expect("admin archive port "+bucket+"/anew", 0)
+	e.call()
+}
+
+// empty deletes the objects of a bucket's directory.
+func (e *estate) empty(dir string) {
+	e.Must(filepath.WalkDir(dir, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Remove(path)
+	}))
+}
+
+// The release before refuses to start unless that file has just the network's name.
+func TestAMovedNodeKeepsTheReleaseBeforeFromStarting(t *testing.T) {
+	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	m := e.machines[0]
+	path := filepath.Join(m.Layout.NodeState(m.node), "network")
+	expect := func(marked bool) {
+		t.Helper()
+		if name, err := os.ReadFile(path); err != nil || (string(name) != e.Network().Name) != marked ||
+			strings.Contains(string(name), "0.8.0") != marked {
+			t.Fatalf("the node has noted %q (%v)", name, err)
+		}
+	}
+	expect(false)
+	e.Expect("admin archive port "+second.url, 0)
+	expect(true)
+
+	t.Log("a kit has the note of the bucket, and not that file")
+	m.Stop(m.node)
+	e.Must(os.Remove(path))
+	m.Start()
+	e.call()
+	expect(true)
+}
+
+func (e *estate) moveTo(bucket string) {
+	e.Expect("admin archive port "+bucket, 0)
+	e.awaitWholeArchive()
+}
+
+func (e *estate) restoreFrom(bucket string, flags ...string) {
+	for _, m := range e.machines {
+		e.writeSettings(m.Layout, fmt.Sprintf("archive = '%s'\noff_site = true\n", bucket))
+	}
+	e.restore(flags...)
+	e.call()
+	e.Expect("calls port/echo", 0, e.keys...)
+}
+
+func TestARestoreGoesOnFromACopyInABucketThatWasOnceLeft(t *testing.T) {
+	former, present := t.TempDir(), t.TempDir()
+	first := frontedBucketIn(t, former, func(*http.Request) {})
+	e := newEstateIn(t, first)
+	e.moveTo(frontedBucketIn(t, present, func(*http.Request) {}))
+	e.loseSite()
+	e.Must(errors.Join(os.RemoveAll(former), os.CopyFS(former, os.DirFS(present))))
+	e.empty(present)
+	e.restoreFrom(first, "--old-validators-gone")
+}
+
+func TestARestoreFromAnOldKitFollowsTheLedgerBackToItsFirstBucket(t *testing.T) {
+	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	e.moveTo(second.url)
+	kits := map[string][]byte{}
+	for _, m := range e.machines {
+		path := filepath.Join(m.Layout.NodeState(m.node), "archive.json")
+		note, err := os.ReadFile(path)
+		e.Must(err)
+		kits[path] = note
+	}
+	e.moveTo(first.url)
+	e.loseSite()
+	for path, note := range kits {
+		e.Must(os.WriteFile(path, note, 0o600))
+	}
+	e.restoreFrom(first.url)
+}
+
+func TestARestorePassesOverAFormerBucketThatStillAnswers(t *testing.T) {
+	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	e.moveTo(second.url)
+	e.loseSite()
+	e.restoreFrom(first.url)
+}
