@@ -46,4 +46,15 @@ Each figure is the least of five runs in turn, on four cores of a busy machine, 
 | parses 5 KB of JSON | 1.09 ms | 1.15 |
 | takes the standard library's SHA-256 of 5 KB | 195 µs | 197 |
 
+With the last detour in place, a campaign of 70 minutes found no difference:
+
+| On | Crowded modules | Random functions in Rust | Workouts in Go |
+|---|---|---|---|
+| amd64 | 200,000 | 9,600 | 600 |
+| arm64, under QEMU | 28,000 | 3,200 | 40 |
+| Nehalem, under QEMU | 33,000 | | |
+
+That is evidence and no proof: the generator meets the rarest known faults once in a thousand modules, and one of them never. No real arm64 processor ran any of it.
+On real processes, two validators of 0.7.0 and two of 0.8.0 agreed on a misread module's 300 under rules 7, and after the upgrade it gave 200.
+
 CI runs 600 crowded modules, 192 random functions in Rust and a workout of Go's standard library on amd64, fewer of each on arm64, and the known faults on Nehalem. Without the detours the Rust fails on both processors, and the Go on neither.

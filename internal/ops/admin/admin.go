@@ -139,6 +139,9 @@ func (a *Admin) derive(
 		return none, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
 	}
 	if reflect.DeepEqual(next, current) {
+		if change.SetMember != nil && change.SetMember.Name == a.Ledger.Name {
+			return none, a.alreadyPublished(ctx, current)
+		}
 		return none, a.alreadySo(ctx, current, shows(change))
 	}
 	return current.Bind(change), a.check(ctx, current, change)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -16,15 +17,29 @@ import (
 // alreadySo is how a command ends if what it asks for holds in the current registry. It fails if a change waits after
 // which that would no longer hold.
 func (a *Admin) alreadySo(ctx context.Context, current *registry.Registry, holds func(*registry.Registry) bool) error {
+	return a.unopposed(ctx, "would", func(waiting act) bool {
+		next, refusal := foresee(current, waiting.change)
+		return refusal == nil && !holds(next)
+	})
+}
+
+// alreadyPublished is alreadySo for the ledger's own record. A draft takes the place of all of that, so any other
+// admin's opposes it. One of this admin's own takes effect only if the command that drafted it is run again, which may
+// be this very one, on its way to a later step.
+func (a *Admin) alreadyPublished(ctx context.Context, current *registry.Registry) error {
+	own := current.Holder(registry.Key(identity.Public(a.Key()))).Name
+	return a.unopposed(ctx, "may", func(waiting act) bool {
+		return waiting.change.IsDraft(a.Ledger.Name) && waiting.Signatures[0].Name != own
+	})
+}
+
+func (a *Admin) unopposed(ctx context.Context, verb string, opposes func(waiting act) bool) error {
 	acts, err := a.acts(ctx)
 	for _, waiting := range acts {
-		if waiting.Standing != registry.Waiting {
-			continue
-		}
-		if next, refusal := foresee(current, waiting.change); refusal == nil && !holds(next) {
+		if waiting.Standing == registry.Waiting && opposes(waiting) {
 			return hint.Next(
-				fmt.Errorf("that is so on ledger %s now, but change %d waits for approval, and would undo it",
-					a.Ledger.Name, waiting.Number),
+				fmt.Errorf("that is so on ledger %s now, but change %d waits for approval, and %s undo it",
+					a.Ledger.Name, waiting.Number, verb),
 				"nothing was sent: have its signers run `ferry admin approve %s %d --withdraw`", a.Ledger.Name,
 				waiting.Number)
 		}

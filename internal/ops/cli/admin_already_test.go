@@ -3,6 +3,8 @@ package cli_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,6 +47,18 @@ func TestG1NothingIsAlreadySoWhileAContraryChangeWaits(t *testing.T) {
 	propose(port, "admin peer raise port customs --accept route_calls=2000000")
 	port.Expect(pairs[4][0], 0, "already so")
 	port.Expect(pairs[1][0], 0, "already so")
+}
+
+func TestG1NoRecordIsAlreadySoWhileAnotherAdminsDraftWaits(t *testing.T) {
+	port := soleMember(t)
+	approver := requireApprover(port)
+	key := approver.Layout.RecordKey("port")
+	port.Must(os.MkdirAll(filepath.Dir(key), 0o700))
+	port.Must(os.WriteFile(key, []byte(readFile(port, port.Layout.RecordKey("port"))), 0o600))
+	number := propose(port, "member retire port")
+	approver.Expect("member retire port --undo", 1, "change "+number+" waits")
+	port.Expect("admin approve port "+number+" --withdraw", 0)
+	approver.Expect("member retire port --undo", 0, "already so")
 }
 
 func TestM1UploadingTheActiveModuleTakesThePlaceOfTheNext(t *testing.T) {
