@@ -28,11 +28,11 @@ A gate notes the edition for which it was left, so the admins can move back to i
 
 ## Files
 
-A recovery must be able to go on from a replica, and its operator says so in the network file. A stale file names another place too. So the note lists the places that the ledger has left, and those are never news.
+A recovery must be able to go on from a replica, and its operator says so in the network file. A stale file names another place too. So the note lists the places that the ledger has left, and those are no news, unless a restore finds by the gates that one [has the ledger again](bugs/restore-ignores-a-former-bucket.md).
 Any other place counts for a command, and for a node's first start in a later generation. That start gives it an edition above every earlier generation's, since the kit may be old.
 An empty node whose file names such a place waits for its siblings' word, or a rehearsal's would open the real bucket.
 
-Under rules 7 the file still decides, since nodes on 0.7.0 read nothing else. But only a change to it counts, and a file that names no archive changes nothing.
+Under rules 7 the file still decides, since nodes on 0.7.0 read nothing else. But only a change to it counts, and a file that names no archive changes nothing. A node that has moved [cannot go back to 0.7.0](bugs/old-binary-undoes-a-move.md).
 
 ## The model
 

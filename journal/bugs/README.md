@@ -448,6 +448,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
+- [old-binary-undoes-a-move](old-binary-undoes-a-move.md): Release 0.7.0 undid a move of the bucket.
 - [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
@@ -669,6 +670,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-goes-by-the-kits-members](restore-goes-by-the-kits-members.md): A restore from an old kit dropped what it kept for newer members, and did not hear them.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-heeds-a-disowned-block](restore-heeds-a-disowned-block.md): `restore` heeded a block that a vouch had disowned.
+- [restore-ignores-a-former-bucket](restore-ignores-a-former-bucket.md): A restore ignored a bucket that the ledger had once left.
 - [restore-ignores-the-trace](restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
 - [restore-in-place-skips-verdicts](restore-in-place-skips-verdicts.md): A restore under a running connector skipped verdicts for good.
 - [restore-into-a-new-database-sends-empty-calls](restore-into-a-new-database-sends-empty-calls.md): An outbox row with no call was sent as an empty call.
@@ -812,6 +814,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
+- [spare-counts-in-a-move](spare-counts-in-a-move.md): A spare counted as a validator in a move of the bucket.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
 - [spare-looks-at-too-few-seats](spare-looks-at-too-few-seats.md): A spare looked for later blocks under too few seats.
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
