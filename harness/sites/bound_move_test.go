@@ -131,3 +131,21 @@ func TestARestorePassesOverAFormerBucketThatStillAnswers(t *testing.T) {
 	e.loseSite()
 	e.restoreFrom(first.url)
 }
+
+func TestANodeWithNoStoreFollowsAMoveThatGivesItOne(t *testing.T) {
+	var stores []string
+	for i := range 4 {
+		stores = append(stores, fmt.Sprintf("port.node%d=%s", i, newSwitchedBucket(t).url))
+	}
+	e := newEstateIn(t, strings.Join(stores, ","))
+	m := e.machines[3]
+	m.Stop(m.node)
+	path := filepath.Join(m.Layout.NodeState(m.node), "archive.json")
+	note, err := os.ReadFile(path)
+	e.Must(errors.Join(err, os.WriteFile(path, []byte(strings.ReplaceAll(string(note), ","+stores[3], "")), 0o600)))
+	stores[3] = m.node + "=" + newSwitchedBucket(t).url
+	e.Expect("admin archive port "+strings.Join(stores, ","), 0)
+	m.Start()
+	e.machines[0].Stop(e.machines[0].node)
+	e.call()
+}

@@ -443,6 +443,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [node-without-a-store-never-follows](node-without-a-store-never-follows.md): A node with no store never followed a move.
 - [nodes-can-open-the-admins-signer](nodes-can-open-the-admins-signer.md): Nodes could open the admins' signer.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.

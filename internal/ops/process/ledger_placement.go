@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -71,9 +72,9 @@ func (p *process) isFounder() bool {
 func (p *process) learnArchive(ctx context.Context) error {
 	note, has, err := p.notedArchive()
 	for warned := time.Now(); err == nil && p.mustAsk(note, has); wake.Sleep(ctx, askArchiveEvery) {
-		archive, unanswered := p.askSiblings(ctx)
+		theirs, unanswered := p.askSiblings(ctx)
 		if unanswered == nil {
-			if note.Archive = archive; archive.OffSite {
+			if note.Archive = theirs; theirs.OffSite {
 				note.Heeded = settingsOf(p.Ledger)
 			}
 			err = p.keepArchive(note)
@@ -90,7 +91,25 @@ func (p *process) learnArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.settleArchive()
+	if err := p.settleArchive(); err != nil {
+		return err
+	}
+	return p.askForStore(ctx)
+}
+
+// askForStore is for a node whose note lists no store of its own. It cannot start with that, and so would never come
+// to follow the others.
+func (p *process) askForStore(ctx context.Context) error {
+	note, _, err := p.notedArchive()
+	if err != nil || p.at(note.Settings).chooseStore(new(archive.Config)) == nil {
+		return err
+	}
+	theirs, _ := p.askSiblings(ctx) // With no answer, the start goes on to say what the node lacks.
+	if !theirs.Supersedes(note.Archive) {
+		return nil
+	}
+	note.take(theirs, p.Ledger)
+	return p.keepArchive(note)
 }
 
 // placement is a running CometBFT node's host.Placement. It is safe for concurrent use.
