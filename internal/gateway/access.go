@@ -67,10 +67,10 @@ type shares struct {
 	// queries has one for each of its queries at the ledger, and inboxReads for each read that its workers need.
 	queries, inboxReads chan struct{}
 	lookups             sharedLookups
-	// memory is its part of the gateway's, and roomLine has a value while one of its requests looks for room there.
-	memory   quota.Holdings
-	roomLine chan struct{}
-	decoding *semaphore.Weighted
+	// These are its parts of the gateway's memory. roomLine has a value while one of its requests looks for room there.
+	memory, blockMemory quota.Holdings
+	roomLine            chan struct{}
+	decoding            *semaphore.Weighted
 }
 
 func newShares() *shares {

@@ -38,12 +38,22 @@ type holderKey struct{}
 
 func holderOf(ctx context.Context) *quota.Holder { return ctx.Value(holderKey{}).(*quota.Holder) }
 
+// memoryFor keeps a token's readers of blocks apart from its calls and its workers, which have deadlines.
+func (s *shares) memoryFor(procedure string) *quota.Holdings {
+	switch procedure {
+	case ferryv1connect.GatewayServiceOutcomesProcedure, ferryv1connect.GatewayServiceLogsProcedure,
+		ferryv1connect.GatewayServiceListCallsProcedure, ferryv1connect.GatewayServiceProveProcedure:
+		return &s.blockMemory
+	}
+	return &s.memory
+}
+
 // withMemory gives a request its holder, and charges it for its answers.
 func (g *gateway) withMemory(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		wire := wireOf(ctx)
 		s := &chargedStream{ServerStream: stream, holder: &quota.Holder{
-			Memory: &g.memory, Token: &grantOf(ctx).memory, Connection: wire.connection,
+			Memory: &g.memory, Token: grantOf(ctx).memoryFor(spec.Procedure), Connection: wire.connection,
 			Streaming: spec.StreamType&connect.StreamTypeServer != 0,
 			Cut:       func() { _ = wire.SetWriteDeadline(time.Unix(1, 0)) },
 		}}

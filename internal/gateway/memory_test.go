@@ -54,8 +54,12 @@ func eventually(t *testing.T, holds func() bool) {
 	}
 }
 
-func isFull(ctx context.Context, g *gateway) bool {
-	return !(&quota.Holder{Memory: &g.memory, Token: &grantOf(ctx).memory}).HasRoom()
+func hasRoom(ctx context.Context, g *gateway, procedure string) (has bool) {
+	_ = g.withMemory(func(ctx context.Context, _ connect.Spec, _ connect.ServerStream) error {
+		has = holderOf(ctx).HasRoom()
+		return nil
+	})(context.WithValue(ctx, wireKey{}, wire{}), connect.Spec{Procedure: procedure}, nil)
+	return has
 }
 
 func TestUnreadStreamsWaitWithinTheirTokensMemoryAndMissNothing(t *testing.T) {
@@ -99,7 +103,18 @@ func TestUnreadStreamsWaitWithinTheirTokensMemoryAndMissNothing(t *testing.T) {
 	for range streams {
 		following.Go(func() { follow(greedy, later) })
 	}
-	eventually(t, func() bool { return isFull(greedy, g) || unread.Load() == streams*resultBytes })
+	eventually(t, func() bool {
+		return unread.Load() == streams*resultBytes ||
+			!hasRoom(greedy, g, ferryv1connect.GatewayServiceOutcomesProcedure)
+	})
+	for _, procedure := range []string{
+		ferryv1connect.GatewayServiceOffersProcedure, ferryv1connect.GatewayServiceCallStreamProcedure,
+		ferryv1connect.GatewayServiceVerdictsProcedure,
+	} {
+		if !hasRoom(greedy, g, procedure) {
+			t.Errorf("a token's slow readers hold up its %s", procedure)
+		}
+	}
 	follow(other, now)
 	close(later)
 	if following.Wait(); most.Load() > int64(g.memory.Limit)/2 {

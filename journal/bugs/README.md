@@ -799,6 +799,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
+- [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
