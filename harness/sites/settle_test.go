@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -203,6 +204,11 @@ func TestEachSurvivorSettlesOnTheArchivesWordOnceNoNodeRuns(t *testing.T) {
 	for _, survivor := range survivors {
 		w.Expect("admin settlement sign port "+filepath.Join(dir, survivor), 0, "Rolled back: 1")
 		w.OK("admin", "settlement", "apply", survivor, filepath.Join(dir, survivor))
+		// Only the nodes' notes name a bucket that `admin archive` has given.
+		text, err := os.ReadFile(w.Layout.File)
+		w.Must(err)
+		text = regexp.MustCompile(`(?m)^(archive|off_site) = .*\n`).ReplaceAll(text, nil)
+		w.Must(os.WriteFile(w.Layout.File, text, 0o600))
 	}
 }
 

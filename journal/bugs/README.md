@@ -756,6 +756,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-is-signed-while-new-nodes-run](settlement-is-signed-while-new-nodes-run.md): A settlement was signed for a ledger that ran on new nodes.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
 - [settlement-leaves-withheld-calls-open](settlement-leaves-withheld-calls-open.md): A settlement left withheld calls without an outcome.
+- [settlement-passes-over-a-given-bucket](settlement-passes-over-a-given-bucket.md): A settlement passed over a bucket that `admin archive` had given.
 - [settlement-signs-the-survivors-outcome](settlement-signs-the-survivors-outcome.md): A settlement signed an outcome that the survivor had made up.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.

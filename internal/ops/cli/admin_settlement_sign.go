@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/dial"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/member"
@@ -64,11 +65,13 @@ This takes the member's record key, or in a network without records the ledger's
 		if err := checkGone(cmd.Context(), network, gone, s.Ledger, *reused); err != nil {
 			return err
 		}
-		if gone.Archive == "" && len(*from) == 0 && !*lost {
+		hasArchive := process.HasArchive(a.layout(), gone)
+		if !hasArchive && len(*from) == 0 && !*lost {
 			return hint.Next(errors.New("no copy of the ledger is named, so the settlement could contradict it"),
-				"name its latest backup with --from, or if there is none add --no-archive")
+				"if it had a bucket, unpack a node's latest kit here; or else name its latest backup with --from, "+
+					"or if there is none add --no-archive")
 		}
-		if gone.Archive != "" && !*lost {
+		if hasArchive && !*lost {
 			*from = append(*from, "archive")
 		}
 		g := &signing{

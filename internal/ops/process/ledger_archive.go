@@ -149,6 +149,17 @@ func (p *process) withArchive() (*process, error) {
 	return p.at(note.with(settingsOf(p.Ledger), p.Listener == nil).Settings), nil
 }
 
+// HasArchive reports whether the network file or the note of a node on this machine gives a ledger one. A note that
+// cannot be read counts, so that whoever goes on to the archive says why.
+func HasArchive(layout netfile.Layout, l *netfile.Ledger) bool {
+	return l.Archive != "" || slices.ContainsFunc(l.Nodes, func(node netfile.Node) bool {
+		p := &process{Config: Config{Layout: layout}}
+		p.Name = node.Name
+		note, _, err := p.notedArchive()
+		return err != nil || note.with(settingsOf(l), true).Place != ""
+	})
+}
+
 // at returns the node as it would be if its network file had some settings.
 func (p *process) at(archive directory.Settings) *process {
 	next, l := *p, *p.Ledger
