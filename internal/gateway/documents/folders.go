@@ -15,8 +15,10 @@ import (
 // writes its record before it looks for the other's, so a folder that has got a head is never abandoned, however long
 // a gateway is paused. Only an erasure destroys a sealed folder.
 //
-// A transfer begins in the folder of its ID, and an upload in one that its salt names. After an abandoned folder comes
-// the next of a chain. All have the form of an ID, so only the records tell what a name is.
+// An upload begins in a folder that its salt names, and after an abandoned folder comes the next of a chain. A gateway
+// of release 0.7.0 fetches into the folder of the ID and heeds no record, so that folder is never abandoned. A transfer
+// begins in the next, unless such a gateway has begun it. All have the form of an ID, so only the records tell what a
+// name is.
 const (
 	recordsFolder = "~names/"
 	// A folder's records are the IDs for which it was sealed, and this.
@@ -58,6 +60,8 @@ func folderAfter(domain string, seed []byte) string {
 	return document.ID(sha256.Sum256(append([]byte(domain), seed...))).String()
 }
 
+func nextFolder(folder string) string { return folderAfter("next", []byte(folder)) }
+
 // homeOf is the first folder of an upload.
 func homeOf(label *document.Label) string {
 	salt := label.Salt()
@@ -66,7 +70,7 @@ func homeOf(label *document.Label) string {
 
 // present returns the first folder of a chain that is not abandoned, and the claims of the chain up to there.
 func (s shelf) present(ctx context.Context, service, home string) (folder string, claims []document.ID, _ error) {
-	for folder = home; ; folder = folderAfter("next", []byte(folder)) {
+	for folder = home; ; folder = nextFolder(folder) {
 		r, err := s.records(ctx, service, folder)
 		for _, id := range r.claims {
 			if !slices.Contains(claims, id) {
@@ -115,8 +119,7 @@ func (s shelf) abandon(ctx context.Context, service, folder string) (abandoned b
 	if r, err := s.records(ctx, service, folder); err != nil || len(r.claims) > 0 {
 		return false, err
 	}
-	// The head of a later transfer lies in the first one's folder.
-	destroy := func() error { return s.destroy(ctx, partsOf(service, folder), headName) }
+	destroy := func() error { return s.destroy(ctx, partsOf(service, folder)) }
 	err := s.putOrMakeRoom(ctx, recordsOf(service, folder)+abandonedRecord, destroy)
 	if err != nil {
 		return false, err
@@ -128,6 +131,17 @@ func (s shelf) abandon(ctx context.Context, service, folder string) (abandoned b
 		return false, errUnlisted
 	}
 	return true, destroy()
+}
+
+// abandonUpload first writes the mark that keeps a gateway of release 0.7.0 from finishing the upload.
+func (s shelf) abandonUpload(ctx context.Context, service, folder string) (abandoned bool, _ error) {
+	if r, err := s.records(ctx, service, folder); err != nil || len(r.claims) > 0 {
+		return false, err
+	}
+	if err := s.mark(ctx, service, folder, sweptMark); err != nil && !isFull(err) {
+		return false, err
+	}
+	return s.abandon(ctx, service, folder)
 }
 
 // putOrMakeRoom writes the record that should precede a destruction. In a full store it can only follow.
