@@ -120,6 +120,9 @@ func hold(h *quota.Holder, thing any, bytes int) (release func(), _ error) {
 // awaitRoom lets a token's waiting requests on one by one, so that they do not all come for the same room.
 func awaitRoom(ctx context.Context) error {
 	line, retry := grantOf(ctx).roomLine, wake.Backoff{First: firstRetry, Most: lastRetry}
+	if own := grantOf(ctx); holderOf(ctx).Token == &own.blockMemory {
+		line = own.blockLine
+	}
 	for retry.Wait(ctx) && awaitTurn(ctx, line) {
 		found := holderOf(ctx).HasRoom()
 		wake.Sleep(ctx, time.Millisecond)
