@@ -6,7 +6,7 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 
 | What | How often |
 |---|---|
-| After a PostgreSQL restore, a replay stood still and incoming calls were rolled back. [One cause](bugs/row-behind-a-doubt-never-gets-its-outcome.md) is fixed, but may not be this one. | Twice in about 56 runs before that fix, and in none of seven since |
+| After a PostgreSQL restore, a replay stood still and incoming calls were rolled back. [One cause](bugs/row-behind-a-doubt-never-gets-its-outcome.md) is fixed, but may not be this one. | Twice in about 56 runs before that fix, and [in none of 51 since](#the-replay-that-stood-still) |
 | A timer fired a block later than a checker expected, though once and never early. A block's limits may explain it. | In four of nine storms |
 | One call did not settle in two minutes after a node was removed. | Once in 1,100 runs |
 | A gateway started while all its nodes were standing down. For six minutes it neither logged that it waited nor told its launcher that it was up, so `TestUnseatedValidatorsThatNeverStoppedConfirmNothing` hung. | Once in two runs |
@@ -17,3 +17,19 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 - Four later dismissals from one node erase its first order.
 - A hung `reserve` whose calls have short timeouts may escape the ration of connections.
 - A new archive that has no folder yet is not guarded against an unmount.
+
+## The replay that stood still
+
+A model tried to trace it, and could not make it happen. A watcher beside `storm-of-restores` looked twice a second, and was to save the connector's tables once a replay or check had not moved for 7 s. It never did. The runs shared four cores with other tests.
+
+| Build | Runs | Restores | Wrong |
+|---|---|---|---|
+| The replay of 0.7.0 | 26 | 276 | 0 |
+| With the schema's ninth step | 18 | 120 | 0 |
+| The last before the one cause was fixed | 15 | 119 | 0 |
+
+The last row is too short to say that this storm can show the fault at all: at the first rate, 15 runs miss it more often than not. So the other rows show little.
+Both sightings are from before the replay was [rewritten](known-restores.md), and no data of them was kept.
+
+Reading found one wait that fits, and is bounded. A remade row's answer waits until its copy's stream of outcomes has passed the database's cursor, which another copy may have moved. A quiet stream reports only every 5 s, and the look is repeated after up to 5 s more.
+The outcome behind it waits meanwhile. That is too short to explain the 50 s of one sighting.
