@@ -764,6 +764,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-is-signed-while-new-nodes-run](settlement-is-signed-while-new-nodes-run.md): A settlement was signed for a ledger that ran on new nodes.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
 - [settlement-leaves-withheld-calls-open](settlement-leaves-withheld-calls-open.md): A settlement left withheld calls without an outcome.
+- [settlement-passes-over-a-given-bucket](settlement-passes-over-a-given-bucket.md): A settlement passed over a bucket that `admin archive` had given.
 - [settlement-signs-the-survivors-outcome](settlement-signs-the-survivors-outcome.md): A settlement signed an outcome that the survivor had made up.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
@@ -807,6 +808,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
+- [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
