@@ -48,13 +48,11 @@ func TestARestoredServiceGetsNoOfferBeforeAllThatItHasLost(t *testing.T) {
 	d.Until("the replay is over", func() bool { return !d.doctorSays("no call is offered until") })
 }
 
-// The service's data had reserved for two calls, and the data that is put back refuses them.
-func TestNoVoteOfALostServiceCountsAfterAStartFromABlock(t *testing.T) {
-	t.Parallel()
-	d := newDesk(t)
+// holdVotes has another copy accept two calls that the desk would refuse, and holds its votes up. release gives them to
+// the ledger.
+func (d *desk) holdVotes() (held []client.Saved, release func()) {
 	port := d.Client("port")
-	var held []client.Saved
-	release := d.HoldVotes("customs", "desk", func(lane uint8) {
+	release = d.HoldVotes("customs", "desk", func(lane uint8) {
 		if lane == 2 {
 			d.call(port, 2, "")
 			return
@@ -64,12 +62,36 @@ func TestNoVoteOfALostServiceCountsAfterAStartFromABlock(t *testing.T) {
 		d.Must(err)
 		held = append(held, saved)
 	})
+	return held, release
+}
+
+// The service's data had reserved for two calls, and the data that is put back refuses them.
+func TestNoVoteOfALostServiceCountsAfterAStartFromABlock(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	held, release := d.holdVotes()
 	d.start("hook", "--from-block", "1")
 	release()
 	for _, saved := range held {
-		status, err := port.Await(d.Ctx, "echo", saved)
+		status, err := d.Client("port").Await(d.Ctx, "echo", saved)
 		if d.Must(err); string(status.Result) != "banned" {
 			t.Errorf("a lost vote has decided a call: %v", status)
+		}
+	}
+}
+
+func TestAStartThatIsRefusedVoidsNoVoteOfAnotherCopy(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	held, release := d.holdVotes()
+	d.refusesToStart("has no record of them")
+	d.refusesToStart("is too high", "--from-block", "1000000")
+	release()
+	d.start("hook", "--from-block", "1")
+	for _, saved := range held {
+		status, err := d.Client("port").Await(d.Ctx, "echo", saved)
+		if d.Must(err); string(status.Result) == "banned" {
+			t.Errorf("the other copy's vote did not count: %v", status)
 		}
 	}
 }

@@ -141,17 +141,31 @@ func (s *spool) rewind(cursors map[string]*ferryv1.Cursor, until uint64) error {
 				return err
 			}
 		}
-		return service.ForEachBucket(func(pair []byte) error {
-			_, incoming, err := connect.ParsePair(string(pair))
-			from := cursors[outcomes]
-			if incoming {
-				from = cursors[verdicts]
-			}
-			if err != nil || from == nil {
-				return err
-			}
-			return dropFrom(service.Bucket(pair), from.Height)
-		})
+		return dropAllFrom(service, cursors)
+	})
+}
+
+// checkRewind returns the error that rewind would, and changes nothing.
+func (s *spool) checkRewind(cursors map[string]*ferryv1.Cursor) error {
+	tx, err := s.db.Begin(true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dropAllFrom(tx.Bucket(s.service), cursors), tx.Rollback())
+}
+
+// dropAllFrom removes the messages that the streams will bring again from these cursors.
+func dropAllFrom(service *bbolt.Bucket, cursors map[string]*ferryv1.Cursor) error {
+	return service.ForEachBucket(func(pair []byte) error {
+		_, incoming, err := connect.ParsePair(string(pair))
+		from := cursors[outcomes]
+		if incoming {
+			from = cursors[verdicts]
+		}
+		if err != nil || from == nil {
+			return err
+		}
+		return dropFrom(service.Bucket(pair), from.Height)
 	})
 }
 
