@@ -40,7 +40,7 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
   Now it sets the outcome aside as `overtaken`, until the operator has it written. So **the connector writes no outcome after a later one of its pair, unless the app has entered that row itself or the operator has asked.**
   The later outcome has still been written with the earlier row missing, as after any lost row.
 
-A [later look](limits-of-a-replay.md) found a place for the triggers on unsaved rows, and keeps new work waiting after a pass-over.
+A [later look](limits-of-a-replay.md) found no safe place for the triggers on unsaved rows, but keeps new work waiting after a pass-over.
 
 ## pg_repack
 

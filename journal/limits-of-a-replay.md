@@ -1,6 +1,6 @@
 # What a replay can put right, and what it cannot
 
-[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is narrower, and two need knowledge that only the app has.
+[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is still open after a fix that was undone, and two need knowledge that only the app has.
 
 ## Money that is spent again after `ferry.pass_over`
 
@@ -20,12 +20,16 @@ A lost row does not say who made it. So while an event is passed over, any stray
 A lost row is made again too late if no block dates the code that made it. There were two kinds of such code, besides what the operator passes over.
 
 **A trigger on a row that was not saved.** Five remedies had been rejected, on the belief that the ledger knows nothing of such a row. That was wrong: the client withdraws a key before it reports a refusal, and a cancel does too.
-So a look-up tells such a row from a new one. A replay now sends it, which can make no call, and runs its triggers before it takes any row for lost. Each row that is truly new is marked by the copy that keeps it back, so that the replay knows when all have been looked up.
+So a look-up tells such a row from a new one. The fix that was built sent it in a replay, and ran its triggers before it took any row for lost. Its outcome had a queue of its own, since it would otherwise wait behind the very outcome whose row its trigger was to make.
+That also closed a hole which nobody had listed: the replay ends before such a trigger has run, so a new call can spend what it had paid.
 
-That also closed a hole which nobody had listed. The replay used to end before such a trigger had run, so a new call could spend what it had paid.
+**It was undone.** The wrong guess was that first is a safe place. A withdrawn key says that the trigger had run, but not when. A tester [showed it running before verdicts that had preceded it](bugs/replay-runs-an-unsaved-rows-trigger-too-early.md).
 
-The first design queued such an outcome with the others of its pair. It would then wait behind the very outcome whose row its trigger is to make, so in a replay it has a queue of its own.
-Only a replay that a check has begun waits for look-ups. In one that another program's call begins later, a row may be in flight to a peer that is away, and would hold the database up.
+| Option | Judgement |
+|---|---|
+| Run such triggers first | Built, and kept in `experiments/unsaved-first/`. A trigger that pays only if the money is there pays nothing, and a peer collects that money again. One that always pays fails, and the replay stands still. |
+| Run them last, but before the replay ends, and sooner if an outcome's row is missing | Not built, for lack of time to test it. It should stop the new call's spending, and is the one to try next. Such a trigger can still see money that came after it. |
+| **Run them after the replay, as 0.7.0 does** | Chosen, and listed as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. |
 
 **A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
 

@@ -599,6 +599,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [refused-webhook-start-voids-live-votes](refused-webhook-start-voids-live-votes.md): A webhook's refused start voided a live copy's votes.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rehearsals-record-reaches-the-real-members](rehearsals-record-reaches-the-real-members.md): A rehearsal's record reached the real members.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
@@ -629,6 +630,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replaced-validators-lock-other-admins-out](replaced-validators-lock-other-admins-out.md): Replacing validators locked the other admins out.
 - [replacement-node-never-learns-of-the-archive](replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
+- [replay-runs-an-unsaved-rows-trigger-too-early](replay-runs-an-unsaved-rows-trigger-too-early.md): A replay ran an unsaved row's trigger too early.
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
 - [replayed-reserve-gives-another-result](replayed-reserve-gives-another-result.md): A replayed reservation booked another result than its caller was told.
@@ -870,7 +872,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
-- [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved ran again only after the replay.
+- [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved runs again only after the replay, which is still open.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.

@@ -4,8 +4,6 @@ After a restore, the rows that such a trigger had made were made again behind la
 
 **Cause.** A row with no call counted as new, and waited for the replay's end. But the lost database had had its refusal, and had run its triggers.
 
-**Fix.** A row whose key the ledger has withdrawn is [answered first](../limits-of-a-replay.md#outcomes-that-are-overtaken), and the replay waits for its triggers.
+**Still open.** Answering such rows first [caused a worse bug](replay-runs-an-unsaved-rows-trigger-too-early.md), and was undone. [The options](../limits-of-a-replay.md#outcomes-that-are-overtaken) have the next one to try.
 
-**Cost.** One write for each row that is kept back. A replay may wait a block for each such refusal.
-
-**Tests.** `TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn` and `TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid`.
+**Tests.** `TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn` and `TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid` are expected failures.

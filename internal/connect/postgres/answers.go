@@ -194,9 +194,6 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	})
 	if ended {
 		l.wake(l.name)
-		if l.replaying.Load() {
-			l.wake(l.name + " unsaved")
-		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 )
 
@@ -31,14 +30,13 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		return rows, nil
 	}
 	looks := l.looks.Load()
-	unsaved, withdrawn := make([]bool, len(rows)), make([]bool, len(rows))
+	unsaved := make([]bool, len(rows))
 	var asking errgroup.Group
 	asking.SetLimit(lookUpsAtOnce)
 	for i, r := range rows {
 		if r.Verb == "call" || r.ByHand {
 			asking.Go(func() error {
 				status, err := l.client.Lookup(ctx, l.Service, r.Key)
-				withdrawn[i] = status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN
 				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
 					rows[i].found = &client.Saved{Index: status.Index, Height: status.SavedHeight, Duplicate: true}
 				}
@@ -50,27 +48,24 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		return nil, err
 	}
 	var neverLost []string
-	var fresh []int64
 	for i, r := range rows {
-		if unsaved[i] && r.ByHand {
+		if unsaved[i] && r.ByHand && looks > 0 {
 			neverLost = append(neverLost, r.Key)
 		}
-		isNew := unsaved[i] && !withdrawn[i] && r.Verb == "call"
+		isNew := unsaved[i] && r.Verb == "call"
 		if isNew && r.InDoubt && l.doubted == "" {
 			l.doubted, l.doubtedAfter = r.Key, looks
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
 		} else {
-			l.kept[r.Key], fresh = true, append(fresh, r.Ordinal)
+			l.kept[r.Key] = true
 		}
 	}
-	// Before the survey's look, an earlier database's attempt could still be on its way.
-	if looks > 0 && len(neverLost)+len(fresh) > 0 {
-		const note = `WITH gone AS (DELETE FROM ferry.doubts WHERE source = $2 AND lost = ANY ($3)),
-			kept AS (UPDATE ferry.outbox SET kept_by = $1 WHERE pair = $4 AND ordinal = ANY ($5))
-			SELECT ferry.fence($1)`
-		_, err = l.work.Exec(ctx, note, l.id, l.Service, neverLost, l.name, fresh)
+	if neverLost != nil {
+		const forget = "WITH gone AS (DELETE FROM ferry.doubts WHERE source = $2 AND lost = ANY ($3)) " +
+			"SELECT ferry.fence($1)"
+		_, err = l.work.Exec(ctx, forget, l.id, l.Service, neverLost)
 	}
 	return free, err
 }

@@ -1,37 +1,64 @@
 package postgres_test
 
-import "testing"
+import (
+	"errors"
+	"testing"
 
-// The ledger has no event for a row that it never saved, and so no place for that row's trigger. The row a is refused,
-// or is cancelled on the pair of the rows that follow it.
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// The row waits for a peer that is away, and is cancelled once bob has been paid.
+func TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt(t *testing.T) {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
+	b.Stop("east.node0")
+	b.exec(`INSERT INTO bank.accounts VALUES ('ann', 0), ('bob', 0);
+		CREATE TABLE seen (cents bigint); CREATE TABLE restored ()`)
+	b.prefix("settle", "INSERT INTO seen SELECT cents FROM bank.accounts WHERE name = 'bob';")
+	b.prefix("commit", "IF EXISTS (TABLE restored) THEN "+linger("seen")+"; END IF;")
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination, long) VALUES ('a', 'east/bank', true)")
+	backup := b.server.Backup()
+	b.connect()
+	b.send(payment(0, "ann", 1))("executed")
+	b.send(payment(0, "bob", 500))("executed")
+	b.becomes(accounts, "ann 1 0, bob 500 0")
+	b.exec("UPDATE ferry.calls SET cancel = true")
+	b.becomes("TABLE seen", "500")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES")
+	b.connect()
+	b.becomes("SELECT count(*) FROM seen", "1")
+	b.is("TABLE seen", "500")
+}
+
+// The ledger has no event for a row that it never saved, and so no place for that row's trigger.
 func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.T) {
-	for name, c := range map[string]struct{ destination, lost string }{
-		"refused":   {"nowhere/bank", "SELECT"},
-		"cancelled": {"north/echo", "UPDATE ferry.calls SET cancel = true"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := south(t)
-			b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
-			b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+linger("steps")+`; END IF;
-				IF NEW.key = 'a' THEN INSERT INTO ferry.calls (key, destination) VALUES (`+ownKey+`, 'north/echo');
-				ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
-			b.connect().Kill()
-			b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', $1)", c.destination)
-			backup := b.server.Backup()
-			b.exec(c.lost)
-			b.connect()
-			b.becomes(written, "1")
-			b.exec(insert("b"))
-			b.becomes(written, "1, 2")
-			b.fallBack(backup)
-			b.exec("INSERT INTO restored DEFAULT VALUES;" + insert("b"))
-			b.connect()
-			b.becomes("SELECT count(*) > 0 FROM steps", "true")
-			b.is("SELECT index FROM steps ORDER BY n LIMIT 1", "1")
-			b.exec(insert("c"))
-			b.becomes(written, "1, 2, 3")
-		})
-	}
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
+	b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+linger("steps")+`; END IF;
+		IF NEW.key = 'a' THEN INSERT INTO ferry.calls (key, destination) VALUES (`+ownKey+`, 'north/echo');
+		ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'nowhere/bank')")
+	backup := b.server.Backup()
+	b.connect()
+	b.becomes(written, "1")
+	b.exec(insert("b"))
+	b.becomes(written, "1, 2")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES;" + insert("b"))
+	b.connect()
+	b.becomes("SELECT key FROM ferry.overtaken", "for a")
+	b.exec(insert("c"))
+	b.becomes(written, "2, 3")
+	b.writeOvertaken("south/bank to north/echo lane 0")
+	b.becomes("SELECT count(*) FROM steps", "3")
+	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
+	openbug.Shows(t, "After a PostgreSQL restore, a trigger on `not_saved` runs again too late",
+		b.differs(written, "1, 2, 3"))
 }
 
 func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
@@ -48,7 +75,15 @@ func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
 	b.becomes("SELECT count(index) FROM ferry.calls", "1")
 	b.fallBack(backup)
 	b.exec("INSERT INTO restored DEFAULT VALUES")
-	ends := b.send(payment(0, "ann", -1000))
+	north := b.Client("north")
+	saved, err := north.Send(b.Ctx, payment(0, "ann", -1000))
+	b.Must(err)
 	b.connect()
-	ends(uncovered)
+	status, err := north.Await(b.Ctx, "bank", saved)
+	b.Must(err)
+	var spent error
+	if status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+		spent = errors.New("a new call has collected the money that the trigger had paid")
+	}
+	openbug.Shows(t, "After a PostgreSQL restore, a trigger on `not_saved` runs again too late", spent)
 }
