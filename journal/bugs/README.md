@@ -203,6 +203,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-undo-an-accepted-loss](empty-nodes-undo-an-accepted-loss.md): Empty nodes undid a loss that had been accepted.
 - [empty-nodes-wait-for-each-other](empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
+- [empty-rehearsal-node-writes-its-lists](empty-rehearsal-node-writes-its-lists.md): A rehearsal's empty node wrote its lists to the real archive.
 - [empty-validator-waits-for-its-archive](empty-validator-waits-for-its-archive.md): An empty validator and its siblings waited for each other.
 - [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
 - [ended-streams-swamp-their-gateway](ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.

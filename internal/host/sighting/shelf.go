@@ -37,10 +37,12 @@ func (b *Book) shelve(ctx context.Context) {
 			return
 		case <-b.unshelved:
 		}
-		// The nodes report an archive that fails.
-		if s.write(ctx, b.shelvable) == nil {
+		if _, stateless := b.config.Incoming(); stateless != nil {
+			// It may be a rehearsal's, which has yet to take its generation.
+			wake.Raise(b.unshelved)
+		} else if s.write(ctx, b.shelvable) == nil {
 			wait = tellGap
-		} else {
+		} else { // The nodes report an archive that fails.
 			wait = min(2*wait, longestRetry)
 			wake.Raise(b.unshelved)
 		}
