@@ -38,3 +38,8 @@ A test had forbidden that wait, since the call used to stall in it. It now requi
 ## What is left
 
 The second way is a known issue, and the service's rule stays for it. It could be closed for one block a run, and not one a gap, if a pass that is in a block outlasted its round. That needs new rules, and a gateway that holds a run until its passes are final.
+
+## The lost pass's test had a race
+
+`TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13` stopped dropping transactions as soon as it had killed the gateway. But a node drops them only when it fills a block, so in 7 of 48 runs under load the pass survived.
+Call 2 then expired, as it should, and the test waited for an offer that never came. It now goes on dropping for three more blocks, with the same assertion, and the pass was lost in 144 of 144 runs.

@@ -110,9 +110,17 @@ func TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13(t *testing.T) {
 	d.hears(0, "offer 1", "offer 3")
 	d.Process("hook").Kill()
 	d.Process("customs.gateway0").Kill()
-	_, err := control.DropTransactions(d.Ctx, &simv1.DropTransactionsRequest{})
-	d.Must(err)
 	d.Revive("customs.gateway0")
+	// The node drops a transaction only when it fills a block.
+	customs := d.Client("customs")
+	before, err := customs.Info(d.Ctx)
+	d.Must(err)
+	d.Until("the pass is lost", func() bool {
+		info, err := customs.Info(d.Ctx)
+		return err == nil && info.Height > before.Height+2
+	})
+	_, err = control.DropTransactions(d.Ctx, &simv1.DropTransactionsRequest{})
+	d.Must(err)
 	upset(0, 0)
 	d.Revive("hook")
 	d.Until("all have ended", func() bool { return len(d.lane(0)) >= 6 })
