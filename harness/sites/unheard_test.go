@@ -64,6 +64,21 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
 }
 
+// E5: a node that waits copies its own last block, so copies alone do not show that a bucket has been the ledger's.
+func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
+	w, bucketDir := startWithTwoPeers(t)
+	w.Until("the ledger is past its first span", func() bool {
+		w.OK("call", "port/echo", "bank/echo", "--detach")
+		return w.height() > 70
+	})
+	w.cutPower()
+	w.Must(w.each(bucketDir, "port.recovery/*/c*", os.Remove))
+	w.startPort()
+	w.Until("a node waits for the archive", func() bool { return w.hasLogged("has no checkpoint", portNodes...) })
+	w.Eventually("proceed port --without port.archive", "port")
+	w.Succeeds("call port/echo mint/echo --key second", "executed")
+}
+
 // B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
 func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	w, bucketDir := startWithTwoPeers(t)

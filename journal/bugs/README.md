@@ -412,6 +412,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
+- [move-ends-a-cold-starts-wait](move-ends-a-cold-starts-wait.md): A move to an empty bucket ended a cold start's wait.
 - [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
 - [move-passes-over-bad-objects](move-passes-over-bad-objects.md): A move took a truncated object for a copy.
@@ -527,6 +528,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
+- [paused-gateway-ignores-the-doubt](paused-gateway-ignores-the-doubt.md): A gateway that was paused across a boot calls an unheard peer.
 - [paused-gateway-obeys-a-revoked-token](paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
 - [paused-node-makes-query-blame-the-contract](paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.

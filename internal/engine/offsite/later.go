@@ -50,6 +50,17 @@ func (r *Reader) CheckUnclaimed(height uint64, in generation.Generation) error {
 	return err
 }
 
+// CheckBegun fails with ErrEmpty if the site has no checkpoint. Its copies may then all be from a node that has just
+// moved there, and that is now asking what came after them.
+func (r *Reader) CheckBegun() error {
+	for _, f := range r.folders {
+		if manifests, err := r.listing(f.name("c")); err != nil || len(manifests) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%w that ledger %s made while it ran there", ErrEmpty, r.site.Ledger)
+}
+
 // InOffice lists the generations in which some very validators have made a block.
 func (r *Reader) InOffice(root route.TrustRoot) (in []generation.Generation, _ error) {
 	for _, f := range r.folders {

@@ -206,6 +206,8 @@ func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error)
 	later, err := reader.Later(height, w.generation)
 	if later == 0 && err == nil && w.forCommand() {
 		err = reader.CheckUnclaimed(height+1, w.generation)
+	} else if later == 0 && err == nil && w.past.OffSite {
+		err = reader.CheckBegun()
 	}
 	return later, err
 }
