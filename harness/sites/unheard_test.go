@@ -17,10 +17,14 @@ import (
 
 // startWithTwoPeers returns port, which is fenced through a bucket, beside bank and mint.
 func startWithTwoPeers(t *testing.T) (w *world, bucketDir string) {
+	return startBehind(t, func(*http.Request) {})
+}
+
+func startBehind(t *testing.T, front func(*http.Request)) (w *world, bucketDir string) {
 	t.Parallel()
 	port, bucketDir := testnet.Ledger("port"), t.TempDir()
 	port.Engine, port.BlockMS = netfile.Comet, 100
-	port.Archive, port.OffSite = frontedBucketIn(t, bucketDir, func(*http.Request) {}), true
+	port.Archive, port.OffSite = frontedBucketIn(t, bucketDir, front), true
 	w = &world{Net: testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("mint"))}
 	w.Eventually("call port/echo bank/echo --key first", "executed")
 	// A node notes within moments that its start is over.
@@ -66,13 +70,16 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 
 // E5: a node that waits copies its own last block, so copies alone do not show that a bucket has been the ledger's.
 func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
-	w, bucketDir := startWithTwoPeers(t)
+	w, _ := startBehind(t, func(r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/c0000") {
+			panic(http.ErrAbortHandler)
+		}
+	})
 	w.Until("the ledger is past its first span", func() bool {
 		w.OK("call", "port/echo", "bank/echo", "--detach")
 		return w.height() > 70
 	})
 	w.cutPower()
-	w.Must(w.each(bucketDir, "port.recovery/*/c*", os.Remove))
 	w.startPort()
 	w.Until("a node waits for the archive", func() bool { return w.hasLogged("has no checkpoint", portNodes...) })
 	w.Eventually("proceed port --without port.archive", "port")

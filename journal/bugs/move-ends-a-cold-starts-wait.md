@@ -8,4 +8,4 @@ An independent tester, a model, put a ledger back to a snapshot from the middle 
 
 **Cost.** A cold start between a move and the first checkpoint waits for `ferry proceed`.
 
-**Test.** `TestABucketWithNoCheckpointIsNoWitnessOfAColdStart`.
+**Test.** `TestABucketWithNoCheckpointIsNoWitnessOfAColdStart`. Its first form deleted the checkpoints after a power cut, and failed once in 18 runs, probably since the bucket then finished an upload. Its bucket now never takes one.
