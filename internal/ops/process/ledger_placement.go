@@ -8,11 +8,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -68,9 +72,9 @@ func (p *process) isFounder() bool {
 func (p *process) learnArchive(ctx context.Context) error {
 	note, has, err := p.notedArchive()
 	for warned := time.Now(); err == nil && p.mustAsk(note, has); wake.Sleep(ctx, askArchiveEvery) {
-		archive, unanswered := p.askSiblings(ctx)
+		theirs, unanswered := p.askSiblings(ctx)
 		if unanswered == nil {
-			if note.Archive = archive; archive.OffSite {
+			if note.Archive = theirs; theirs.OffSite {
 				note.Heeded = settingsOf(p.Ledger)
 			}
 			err = p.keepArchive(note)
@@ -87,7 +91,25 @@ func (p *process) learnArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.settleArchive()
+	if err := p.settleArchive(); err != nil {
+		return err
+	}
+	return p.askForStore(ctx)
+}
+
+// askForStore is for a node whose note lists no store of its own. It cannot start with that, and so would never come
+// to follow the others.
+func (p *process) askForStore(ctx context.Context) error {
+	note, _, err := p.notedArchive()
+	if err != nil || p.at(note.Settings).chooseStore(new(archive.Config)) == nil {
+		return err
+	}
+	theirs, _ := p.askSiblings(ctx) // With no answer, the start goes on to say what the node lacks.
+	if !theirs.Supersedes(note.Archive) {
+		return nil
+	}
+	note.take(theirs, p.Ledger)
+	return p.keepArchive(note)
 }
 
 // placement is a running CometBFT node's host.Placement. It is safe for concurrent use.
@@ -103,7 +125,9 @@ type placement struct {
 
 func openPlacement(p *process, restart context.CancelCauseFunc) (*placement, error) {
 	note, _, err := p.notedArchive()
-	note = note.with(settingsOf(p.Ledger), false)
+	if note = note.with(settingsOf(p.Ledger), false); err == nil {
+		err = p.markMoved(note)
+	}
 	return &placement{p: p, restart: restart, rejoined: wake.NewSignal(), note: note}, err
 }
 
@@ -122,11 +146,13 @@ func (pl *placement) Check(ctx context.Context, to *memberv1.Archive) error {
 	if !moved.Ledger.HasBucket() {
 		return errors.New("it is no bucket")
 	}
-	past, err := moved.openHistory()
+	site, err := moved.openSite()
 	if err != nil {
 		return err
+	} else if err := site.Archive().Fences(ctx); err != nil {
+		return err
 	}
-	return past.Archive.Fences(ctx)
+	return (&offsite.Openings{Disk: vfs.Default, Dir: pl.p.Layout.NodeState(pl.p.Name)}).CheckKept(ctx, site)
 }
 
 func (pl *placement) Move(to *memberv1.Archive) error {
@@ -152,7 +178,9 @@ func (pl *placement) change(edit func(*archiveNote)) error {
 		return nil
 	}
 	next.Generation = storedGeneration(pl.p).Number
-	if err := pl.p.keepArchive(next); err != nil {
+	if err := pl.p.markMoved(next); err != nil {
+		return err
+	} else if err := pl.p.keepArchive(next); err != nil {
 		return err
 	}
 	if next.Settings != pl.note.Settings {
