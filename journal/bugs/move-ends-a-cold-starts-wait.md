@@ -6,6 +6,6 @@ An independent tester, a model, put a ledger back to a snapshot from the middle 
 
 **Fix.** An archive answers for a fenced ledger only if it has a checkpoint, which no waiting node makes.
 
-**Cost.** A cold start between a move and the first checkpoint waits for `ferry proceed`.
+**Cost.** A cold start between a move and the first checkpoint waits for `ferry proceed`. A ledger of 64 blocks or fewer still takes an empty archive for an answer.
 
 **Test.** `TestABucketWithNoCheckpointIsNoWitnessOfAColdStart`. Its first form deleted the checkpoints after a power cut, and failed once in 18 runs, probably since the bucket then finished an upload. Its bucket now never takes one.
