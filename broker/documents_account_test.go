@@ -222,6 +222,24 @@ func TestA5ACallKeepsADocumentThatItsPeerHasShownBefore(t *testing.T) {
 	o.expectOutcome("again", contract.Executed, "again")
 }
 
+func TestA5ACallThatWaitsForRoomKeepsADocumentThatItsPeerThenBrings(t *testing.T) {
+	o := newOffices(t, nil)
+	setQuota(o.customs, "port", bill.Size)
+	first, second := attaching("first", "customs/echo", bill), attaching("second", "customs/echo", bill)
+	o.port.Do(first, second)
+	o.exchange()
+	w := wantsOf(o.customs)[0]
+	arrived := onDocument(txn.Arrived, broker.Echo, bill)
+	arrived.Index = w.Number
+	o.customs.Do(arrived)
+	o.expectWants(o.customs, bill) // The second call is open.
+	var early error
+	if o.customs.Do(onDocument(txn.Erase, broker.Echo, bill))[0].Code != event.InUse {
+		early = errors.New("it was erased under an open call")
+	}
+	openbug.Shows(t, "An erasure can fail a call that waits for room for the same document", early)
+}
+
 // forwarding has a service at port that passes each result's documents on to bank, unless it is told to wait.
 func forwarding(t *testing.T, waits *bool) offices {
 	return newOfficesUnder(t, 0, map[string]contract.Contract{"desk": {

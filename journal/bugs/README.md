@@ -113,6 +113,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [client-retries-a-key-that-is-not-utf-8](client-retries-a-key-that-is-not-utf-8.md): The Go client retried for ever a request that it could not encode.
 - [client-stays-with-a-gateway-that-lost-its-store](client-stays-with-a-gateway-that-lost-its-store.md): Clients stayed with a gateway that had lost its store.
+- [clock-behind-locks-gateways-out](clock-behind-locks-gateways-out.md): A gateway whose clock was a year behind keeps its machine's gateways from starting.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
@@ -141,6 +142,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cosmos-module-drops-attachments](cosmos-module-drops-attachments.md): A Cosmos module's call was executed without its documents.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
+- [crash-stalls-calls-beside-a-slow-ledger](crash-stalls-calls-beside-a-slow-ledger.md): A database's crash stalls a call beside a slow ledger's service.
 - [cut-download-ends-a-restore](cut-download-ends-a-restore.md): One connection that was cut ended a restore, which then advised `--accept-loss`.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
@@ -208,6 +210,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
 - [ended-streams-swamp-their-gateway](ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
 - [endorsement-outlives-its-subject](endorsement-outlives-its-subject.md): An endorsement admitted a retired member, or a replaced record key.
+- [erasure-beats-a-call-that-waits-for-room](erasure-beats-a-call-that-waits-for-room.md): An erasure fails a call that waits for room for the same document.
 - [erasure-misses-a-document-with-no-head](erasure-misses-a-document-with-no-head.md): An erasure left the content of a document whose head was lost.
 - [error-inside-a-200-passes-for-an-empty-listing](error-inside-a-200-passes-for-an-empty-listing.md): An error inside a 200 passed for an empty listing, so a recovery stopped nobody.
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
