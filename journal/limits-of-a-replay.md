@@ -29,7 +29,7 @@ That also closed a hole which nobody had listed: the replay ends before such a t
 |---|---|
 | Run such triggers first | Built, and kept in `experiments/unsaved-first/`. A trigger that pays only if the money is there pays nothing, and a peer collects that money again. One that always pays fails, and the replay stands still. |
 | Run them last, but before the replay ends, and sooner if an outcome's row is missing | Not built, for lack of time to test it. It should stop the new call's spending, and is the one to try next. Such a trigger can still see money that came after it. |
-| **Run them after the replay, as 0.7.0 does** | Chosen, and listed as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. |
+| **Run them after the replay, as 0.7.0 does** | Chosen, and listed as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. A storm of 12 restores with such triggers ended with two of their calls unbooked as strays, and four pairs waiting in doubt for the operator. |
 
 **A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
 
