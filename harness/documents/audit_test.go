@@ -129,6 +129,10 @@ func (a *audit) file(app, number int) {
 	case "raced":
 		beside.Go(func() {
 			_, err := a.port.Erase(a.Ctx, "echo", f.id)
+			// An attempt that had no answer may take effect later, so only a success ends the doubt.
+			for doubted := errors.Is(err, client.ErrUnknown); doubted && causeOf(err) == ferryv1.Cause_CAUSE_IN_USE; {
+				_, err = a.port.Erase(a.Ctx, "echo", f.id)
+			}
 			if f.erased = err == nil; err != nil && causeOf(err) != ferryv1.Cause_CAUSE_IN_USE {
 				a.Errorf("the erasure beside %s: %v", f.key, err)
 			}

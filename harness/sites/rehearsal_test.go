@@ -1,10 +1,12 @@
 package sites_test
 
 import (
+	"bytes"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,16 +116,21 @@ func TestNoRealNodeFollowsARehearsal(t *testing.T) {
 	w.Start("port.node3")
 	w.Stop("relay-0", "relay-1", "bank.node0")
 	w.kill(w.portProcesses())
-	o := w.kitMachine(w.newAddresses(w.Network.Ledger("port").Nodes[:2]), "port.node0", "port.node1")
+	// The order of two nodes' keys says which dials the other, and only the rehearsal's have the right addresses.
+	nodes := slices.SortedFunc(slices.Values(w.Network.Ledger("port").Nodes), func(a, b netfile.Node) int {
+		return bytes.Compare(a.Key[:], b.Key[:])
+	})
+	staying := []string{nodes[1].Name, nodes[2].Name}
+	o := w.kitMachine(w.newAddresses([]netfile.Node{nodes[0], nodes[3]}), nodes[0].Name, nodes[3].Name)
 	o.OK("restore", "port", "--rehearsal")
 	o.Start()
-	w.Start("port.node2", "port.node3")
+	w.Start(staying...)
 	w.Until("the rehearsal has greeted them", func() bool {
-		return w.hasLogged("a rehearsal's node has greeted this one", "port.node2", "port.node3")
+		return w.hasLogged("a rehearsal's node has greeted this one", staying...)
 	})
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key second --wait 5s", "executed", "index 2")
-	if w.hasLogged("starts afresh in the new generation", "port.node2") {
+	if w.hasLogged("starts afresh in the new generation", staying...) {
 		t.Error("a real node has followed the rehearsal")
 	}
 }
