@@ -116,12 +116,12 @@ func TestNoRealNodeFollowsARehearsal(t *testing.T) {
 	w.Start("port.node3")
 	w.Stop("relay-0", "relay-1", "bank.node0")
 	w.kill(w.portProcesses())
-	// The order of two nodes' keys says which dials the other, and only the rehearsal's have the right addresses.
+	// Of two nodes, that with the lower key dials, and only the rehearsal's have the right addresses.
 	nodes := slices.SortedFunc(slices.Values(w.Network.Ledger("port").Nodes), func(a, b netfile.Node) int {
 		return bytes.Compare(a.Key[:], b.Key[:])
 	})
-	staying := []string{nodes[1].Name, nodes[2].Name}
-	o := w.kitMachine(w.newAddresses([]netfile.Node{nodes[0], nodes[3]}), nodes[0].Name, nodes[3].Name)
+	staying := []string{nodes[2].Name, nodes[3].Name}
+	o := w.kitMachine(w.newAddresses(nodes[:2]), nodes[0].Name, nodes[1].Name)
 	o.OK("restore", "port", "--rehearsal")
 	o.Start()
 	w.Start(staying...)
