@@ -144,6 +144,7 @@ func (c *checker) network() {
 	within(c, "load_s", c.LoadS, 0.001, longestRunS)
 	within(c, "drain_s", c.DrainS, 0, longestRunS)
 	within(c, "relays.count", c.Relays.Count, 0, mostRelays)
+	within(c, "bucket_mb_s", c.BucketMBs, 1, 100_000)
 	within(c, "terms.pair_calls", c.Terms.PairCalls, 1, math.MaxInt32)
 	within(c, "terms.pair_mib", c.Terms.PairMiB, 1, 1<<20)
 	within(c, "terms.route_calls", c.Terms.RouteCalls, 2, math.MaxInt32)

@@ -35,6 +35,8 @@ type Scenario struct {
 	Clients    Clients     `toml:"clients"`
 	Windows    []Window    `toml:"windows"`
 	Faults     []Fault     `toml:"faults"`
+	// BucketMBs, if set, is how many megabytes a second each server of buckets takes in.
+	BucketMBs float64 `toml:"bucket_mb_s"`
 }
 
 // The engines that a group may name.

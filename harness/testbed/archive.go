@@ -120,7 +120,8 @@ func (t *Testbed) StartBuckets(ctx context.Context) error {
 		name := fmt.Sprint("bucket-", i)
 		if err := t.storing.StartAll(ctx, []launch.Spec{{
 			Name: name, Log: t.Layout.Log(name),
-			Args: append([]string{"bench", "bucket", t.bucketDir, b.address}, delays...),
+			Args: append([]string{"bench", "bucket", t.bucketDir, b.address, fmt.Sprint("--mb-s=", t.Plan.BucketMBs)},
+				delays...),
 		}}); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/scenario"
@@ -55,6 +57,7 @@ const bucketGCPercent = 1600
 // BucketCommand is what the testbed runs for each bucket.
 func BucketCommand() *cobra.Command {
 	var delays map[string]string
+	var megabytes float64
 	command := &cobra.Command{
 		Use:    "bucket DIR ADDRESS",
 		Short:  "Serve a scenario's archives",
@@ -62,7 +65,7 @@ func BucketCommand() *cobra.Command {
 		Args:   cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
 			debug.SetGCPercent(bucketGCPercent)
-			front := &provider{delaysMS: map[string][2]float64{}}
+			front := &provider{delaysMS: map[string][2]float64{}, link: newLink(megabytes)}
 			for prefix, text := range delays {
 				var ms [2]float64
 				if _, err := fmt.Sscanf(text, "%g:%g", &ms[0], &ms[1]); err != nil {
@@ -84,12 +87,14 @@ func BucketCommand() *cobra.Command {
 	}
 	command.Flags().StringToStringVar(&delays, "delay", nil,
 		"`PREFIX=LEAST:MOST` milliseconds by which each request under that prefix takes longer")
+	command.Flags().Float64Var(&megabytes, "mb-s", 0, "the megabytes a second that all uploads share, or 0 for any")
 	return command
 }
 
 // provider counts a bucket's requests, and has them take time.
 type provider struct {
 	delaysMS                 map[string][2]float64
+	link                     *rate.Limiter
 	requests, bytes, serving atomic.Int64
 }
 
@@ -112,7 +117,27 @@ func (p *provider) before(bucket http.Handler) http.Handler {
 		ms := p.delaysMS[prefix]
 		due := time.Now().Add(scenario.Seconds((ms[0] + (ms[1]-ms[0])*rand.Float64()) / 1000))
 		time.Sleep(time.Until(due))
+		r.Body = &upload{r.Body, p.link}
 		bucket.ServeHTTP(w, r)
 		p.serving.Add(int64(time.Since(due)))
 	})
+}
+
+// linkBurstBytes is how far uploads may run ahead of a narrow link. It makes up for sleeps that end late.
+const linkBurstBytes = 400_000
+
+func newLink(megabytes float64) *rate.Limiter {
+	return rate.NewLimiter(cmp.Or(rate.Limit(megabytes*1e6), rate.Inf), linkBurstBytes)
+}
+
+// upload is a request's body, which shares a link with all others.
+type upload struct {
+	io.ReadCloser
+	link *rate.Limiter
+}
+
+func (u *upload) Read(into []byte) (int, error) {
+	count, err := u.ReadCloser.Read(into[:min(len(into), linkBurstBytes)])
+	time.Sleep(u.link.ReserveN(time.Now(), count).Delay())
+	return count, err
 }
