@@ -12,7 +12,8 @@ import (
 
 func TestUploadsShareANarrowLink(t *testing.T) {
 	const uploads, size, megabytes = 4, 1_000_000, 20
-	front := (&provider{link: newLink(megabytes)}).before(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	narrow := &provider{link: newLink(megabytes)}
+	front := narrow.before(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if got, err := io.ReadAll(r.Body); len(got) != size || err != nil {
 			t.Errorf("the bucket read %d bytes: %v", len(got), err)
 		}
