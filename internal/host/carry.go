@@ -44,6 +44,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		return err
 	}
 	defer s.closeStream(stream)
+	stream.carries.Store(true)
 	c := &carry{
 		Host: s.Host, stream: stream, outbox: outbox.New(), outgoing: map[string]bool{}, incoming: map[string]bool{},
 	}

@@ -119,7 +119,7 @@ func (h *Host) record(ctx context.Context, p *Publication, height uint64) (*ledg
 	h.config.Logger.Error("cannot read a finalized block", "height", height, "error", err)
 	// The archive's failures are refusals. Its nodes share it, so a client gains nothing by moving to another.
 	switch {
-	case errors.Is(err, history.ErrLost), errors.Is(err, history.ErrDamaged):
+	case history.IsLost(err):
 		return nil, connect.NewError(connect.CodeDataLoss, err.Error())
 	case errors.Is(err, history.ErrOutOfReach):
 		return nil, connect.Errorf(connect.CodeOutOfRange, "block %d is %v", height, history.ErrOutOfReach)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -187,6 +188,8 @@ type streams struct {
 	mu     sync.Mutex
 	open   map[*stream]struct{}
 	opened uint64
+	// sentAway has when each relay lately was.
+	sentAway map[registry.Key]time.Time
 }
 
 type stream struct {
@@ -198,6 +201,8 @@ type stream struct {
 	end context.CancelCauseFunc
 	// revokedAt is the block that took the caller's role away. It is set before ctx ends.
 	revokedAt atomic.Uint64
+	// carries tells a stream for deliveries from a relay's others.
+	carries atomic.Bool
 }
 
 // openStream authorizes a stream now and after every change. The caller owes a closeStream.

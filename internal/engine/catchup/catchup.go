@@ -66,6 +66,10 @@ type Config struct {
 	// Generation is this node's. Kin, if set, is false for a peer that is not known to share it.
 	Generation generation.Generation
 	Kin        func(peer identity.PublicKey) bool
+	// Reached, if set, is told of a block after which a peer that is copying wants the log.
+	Reached func(peer identity.PublicKey, height uint64)
+	// IsBehind, if set, is true while the node lacks a new block. Backfill then gives way.
+	IsBehind func() bool
 	// Effects returns the checksums of what each service's handlers did in a block, or nil if those are not kept.
 	Effects func(height uint64) map[string]uint32
 	// RegistryOf reads the registry in the state after a block.

@@ -142,10 +142,7 @@ func (s *session) take(
 	if err != nil {
 		return err
 	}
-	previous, err := s.commitmentAt(first - 1)
-	if err != nil {
-		return err
-	}
+	previous := event.CommitmentOf(before)
 	_, allProved := proved.commitments[first+uint64(len(records))-1]
 	if !allProved && (attested < len(records) || found.rotated) {
 		if err := s.confirmChain(ctx, source, first, previous, records); err != nil {
@@ -213,11 +210,11 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, note []b
 func (s *session) keep(draft *store.Draft, record *ledgerv1.Block, note []byte, attested bool) error {
 	event.Bound(record)
 	draft.Seal()
-	attestation := record.GetAttestation()
-	record.Attestation = note
-	if err := s.store.Commit(record); err != nil || !attested {
-		return err
+	if !attested {
+		record.Attestation = note
+		return s.store.Commit(record)
 	}
-	record.Attestation = attestation
-	return s.store.Attest(record)
+	noted := Alias(record)
+	noted.Attestation = note
+	return s.store.CommitAttested(noted, record)
 }

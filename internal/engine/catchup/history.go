@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -49,6 +50,7 @@ func (n *Node) closeGaps(ctx context.Context) error {
 	var holes []uint64
 	err := n.persist(ctx, "copy the history", func(s *session) error {
 		for first, last, found := n.store.Gap(); found; first, last, found = n.store.Gap() {
+			n.giveWay(ctx)
 			records, err := s.history(ctx, first, min(last, first+batchBlocks-1))
 			if err != nil {
 				records, err = s.scarceHistory(ctx, first, last, err)
@@ -80,6 +82,15 @@ func (n *Node) closeGaps(ctx context.Context) error {
 		return foreignError(foreign)
 	}
 	return err
+}
+
+// giveWay leaves the machine to new blocks, since the ledger needs this node's vote before its history.
+func (n *Node) giveWay(ctx context.Context) {
+	for range longestWay / firstRetry {
+		if n.config.IsBehind == nil || !n.config.IsBehind() || !wake.Sleep(ctx, firstRetry) {
+			return
+		}
+	}
 }
 
 // scarceHistory follows the failure of a batch. It returns blocks that the catalog proves, or else a hole.

@@ -19,6 +19,8 @@ const (
 	// The wait between attempts doubles from firstRetry to lastRetry.
 	firstRetry = 25 * time.Millisecond
 	lastRetry  = 500 * time.Millisecond
+	// longestWay is how long a batch of history waits for a node that is behind.
+	longestWay = 2 * time.Second
 	// complaintInterval spaces the log lines of a node that cannot catch up.
 	complaintInterval = 10 * time.Second
 

@@ -97,13 +97,14 @@ func (s service) Commitment(
 }
 
 func (s service) ReadChanges(
-	_ context.Context, request *catchupv1.ReadChangesRequest,
+	ctx context.Context, request *catchupv1.ReadChangesRequest,
 ) (*catchupv1.ReadChangesResponse, error) {
 	attested := s.store.Attested()
 	changes, err := s.store.Changes(request.GetFirst(), batchBlocks, s.config.batchBytes)
 	if err != nil {
 		return nil, coded(err)
 	}
+	s.noteReached(ctx, request.GetFirst()-1)
 	response := &catchupv1.ReadChangesResponse{Committed: s.store.Height()}
 	for _, change := range changes {
 		record := change.Record
@@ -133,7 +134,7 @@ func (s service) ReadHistory(
 	response := new(catchupv1.ReadHistoryResponse)
 	if request.GetAnywhere() && s.config.Past != nil {
 		_, err := s.config.Past.Block(ctx, first)
-		if errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrDamaged) {
+		if history.IsLost(err) {
 			return nil, connect.Errorf(connect.CodeDataLoss, "%v", err)
 		} else if err != nil {
 			return nil, coded(err)
@@ -181,7 +182,15 @@ func (s service) Pin(ctx context.Context, request *catchupv1.PinRequest) (*catch
 	if err := s.pins.set(caller, s.store, request.GetHeight()); err != nil {
 		return nil, coded(err)
 	}
+	s.noteReached(ctx, request.GetHeight())
 	return &catchupv1.PinResponse{}, nil
+}
+
+// noteReached leaves out this node's own key, which only makes a backup.
+func (s service) noteReached(ctx context.Context, height uint64) {
+	if caller, _ := rpcserver.Caller(ctx); s.config.Reached != nil && s.isPeer(caller) {
+		s.config.Reached(caller, height)
+	}
 }
 
 func (s service) ReadState(

@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 // tip is where the decided blocks end.
@@ -159,7 +160,13 @@ func (n *node) takeProof(source string, untrusted []byte) (taken bool) {
 	})
 }
 
-// level copies the peers' state, for a node whose next block is no longer to be had. Until that is done
+// keepLogFor takes a sibling's word for a block that it has. A crash may yet take its last few. Any goroutine may call
+// it.
+func (n *node) keepLogFor(sibling identity.PublicKey, height uint64) {
+	n.disk.store.KeepFor(sibling.String(), height-min(height, loadedHeights))
+}
+
+// level copies the peers' writes or state, for a node that is too far behind to run their blocks. Until that is done
 // the node has no ballot, and its host no state. The core calls it off if a quorum shows that it was misled.
 func (n *node) level() {
 	n.cfg.Logger.Info("too far behind to follow, so copying from the other nodes", "height", n.chain.height())
@@ -168,6 +175,7 @@ func (n *node) level() {
 	n.courier.Close()
 	n.ballot, n.whole, n.chain.started = nil, false, false
 	n.host.Unload()
+	n.forwarder.setCopying(true)
 	// The generation's base may follow a block of this node's that is not attested yet.
 	atLeast := max(uint64(n.chain.attested()+1), n.cfg.generation.Height)
 	ctx, cancel := context.WithCancel(n.ctx)
@@ -178,6 +186,7 @@ func (n *node) level() {
 		if calledOff := errors.Is(err, context.Canceled); calledOff {
 			err = nil
 		}
+		n.forwarder.setCopying(false)
 		n.post(n.ctx, func() error {
 			if err != nil {
 				return err

@@ -99,7 +99,7 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 	})
 	services := []netfile.Service{{Name: "pay", Contract: "echo", Callers: []string{"*"}}}
 	var err error
-	c.network, err = netfile.Generate(c.layout, netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{
+	c.network, err = netfile.Generate(c.layout, netfile.Plan{Name: "test", Relays: 1, Ledgers: []netfile.LedgerPlan{
 		{
 			Ledger: netfile.Ledger{
 				Name: "bank", Engine: netfile.Comet, BlockMS: 100, BlockMiB: 2, Services: services,

@@ -102,6 +102,7 @@ func (n *node) advance() error {
 		}
 		if err == nil {
 			err = n.chain.publish()
+			n.lateness.reach(n.chain.attested())
 		}
 		if err == nil && len(n.chain.unattested) == 0 && !n.ballot.opened {
 			err = n.open()
@@ -141,6 +142,7 @@ func (n *node) facts() decide.Facts {
 		Now: time.Now(), Height: n.chain.height(), Attested: n.chain.attested(), Unstored: n.disk.store.owedSince,
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
 		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(), Mute: n.isMute(),
+		Late: n.lateness.isLate(),
 	}
 	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped, n.unguarded())
 	if len(n.chain.unattested) > 0 {

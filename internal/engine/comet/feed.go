@@ -23,6 +23,8 @@ type feed struct {
 	*mesh.Link
 	received uint64
 	lag      time.Duration
+	// copying says that it is owed nothing for its mempool.
+	copying bool
 	// asked is the time of the last request for its mempool, which may be in the future.
 	asked time.Time
 
@@ -36,7 +38,11 @@ type feed struct {
 	writing []hash
 }
 
-func (f *feed) owe(t forwarded) { f.fresh, f.owedBytes = append(f.fresh, t), f.owedBytes+len(t.raw) }
+func (f *feed) owe(t forwarded) {
+	if !f.copying {
+		f.fresh, f.owedBytes = append(f.fresh, t), f.owedBytes+len(t.raw)
+	}
+}
 
 // next returns the messages for one write.
 func (f *feed) next(now time.Time) (messages []mesh.Message) {

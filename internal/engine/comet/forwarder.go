@@ -36,6 +36,9 @@ const (
 	lagMessage
 	// unwatchedMessage says that the sender needs no pings on this lane.
 	unwatchedMessage
+	// copyingMessage asks for no more transactions but those that are fetched, until a followingMessage.
+	copyingMessage
+	followingMessage
 )
 
 const (
@@ -69,6 +72,8 @@ type forwarder struct {
 	waiting  turns
 	seats    decide.Seats
 	feeds    map[int]*feed
+	// copying says that this node runs no blocks for now.
+	copying bool
 	// held waits for the alarm, which rings at due. holding says that the host allowed some of it to wait.
 	held    run
 	holding bool
@@ -107,6 +112,22 @@ func (f *forwarder) setOpen(open bool) {
 	}
 }
 
+// setCopying spares a node that copies from its peers their transactions, which cost it as much as the copy does.
+func (f *forwarder) setCopying(copying bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if copying == f.copying {
+		return
+	}
+	kind := byte(followingMessage)
+	if f.copying = copying; copying {
+		kind = copyingMessage
+	}
+	for _, from := range f.feeds {
+		from.Send([]byte{kind}, nil)
+	}
+}
+
 func (f *forwarder) connected() (feeds []*feed) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -130,6 +151,9 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 	from := &feed{Link: link}
 	f.mu.Lock()
 	f.feeds[link.Peer], from.received = from, f.position
+	if f.copying {
+		link.Send([]byte{copyingMessage}, nil)
+	}
 	f.mu.Unlock()
 	defer func() {
 		f.mu.Lock()
@@ -170,6 +194,13 @@ func (f *forwarder) serve(_ context.Context, link *mesh.Link) error {
 			}
 		case unwatchedMessage:
 			link.StopPinging()
+		case copyingMessage, followingMessage:
+			f.mu.Lock()
+			if from.copying = message[0] == copyingMessage; from.copying {
+				from.revise(func([]forwarded) []forwarded { return nil })
+			}
+			f.giveTurns()
+			f.mu.Unlock()
 		case clockMessage:
 			lag := max(time.Now().UnixMicro()-r.Int(), 0)
 			link.Send(codec.AppendUints([]byte{lagMessage}, uint64(lag)), nil)

@@ -123,6 +123,35 @@ func TestForwarderRepairsWhatAPeerMissed(t *testing.T) {
 	await(t, "the peer has what came while it caught up", has(5))
 }
 
+func TestANodeThatIsCopyingIsSentNoTransactions(t *testing.T) {
+	p := newPair(t)
+	first, second := p.start(0), p.start(1)
+	isSpared := func() bool {
+		first.forwarder.mu.Lock()
+		defer first.forwarder.mu.Unlock()
+		return first.forwarder.feeds[0] != nil && first.forwarder.feeds[0].copying
+	}
+	forward := func(sequence uint64) hash {
+		raw := batchOf("bank", p.gateway, sequence, 1)
+		first.host.Offer(raw, "")
+		first.forwarder.forward(raw, "", 0)
+		return sha256.Sum256(raw)
+	}
+	second.forwarder.setOpen(false)
+	second.forwarder.setCopying(true)
+	await(t, "the peer has heard", isSpared)
+	spared := forward(1)
+	second.forwarder.setCopying(false)
+	await(t, "the peer has heard again", func() bool { return !isSpared() })
+	sent := forward(2)
+	await(t, "the later batch has come", func() bool { return second.forwarder.bodies.get(sent).raw != nil })
+	if second.forwarder.bodies.get(spared).raw != nil {
+		t.Error("it was sent a batch while it copied")
+	}
+	second.forwarder.setOpen(true)
+	await(t, "it has both", func() bool { return len(second.host.Pending()) == 2 })
+}
+
 func TestMissingTransactionsAreFetchedUnlessTooLarge(t *testing.T) {
 	p := newPair(t)
 	first, second := p.start(0), p.start(1)

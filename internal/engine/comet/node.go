@@ -36,6 +36,7 @@ type shared struct {
 	host      *host.Host
 	clock     *clock
 	forwarder *forwarder
+	lateness  *lateness
 	// injector is nil unless the node allows faults.
 	injector *fault.Injector
 	// seatKey is the key of the node's seat, or nil.
@@ -106,6 +107,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared
+	n.lateness = &lateness{sendAway: n.sendRelaysAway, heights: map[int]int64{}}
 	n.plan.clock, n.plan.pacer = n.clock, decide.Pacer{Interval: cfg.Interval}
 	n.clock.setSkew(cfg.skew)
 	if err := n.openKeys(); ctx.Err() != nil {
@@ -253,8 +255,9 @@ func (n *node) openCatchup() (err error) {
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
 		Past: n.host.History(), IsRemoved: n.host.History().IsRemoved, Effects: n.chain.effects.at,
+		IsBehind: n.lateness.isBehind,
 	}
-	config.Peers, config.Generation, config.Kin = n.copiers, cfg.generation, n.isKin
+	config.Peers, config.Generation, config.Kin, config.Reached = n.copiers, cfg.generation, n.isKin, n.keepLogFor
 	n.catchup, err = catchup.New(config)
 	n.chain.rootAt = n.catchup.RootAt
 	return err

@@ -124,7 +124,9 @@ func (n *node) seatOffSite(root route.TrustRoot) (offsite.Seat, bool) {
 func (n *node) keepDecided(before *ledgerv1.Block, block *unattested, run *executed) {
 	if seat, seated := n.seatOffSite(block.root); seated {
 		noted := offsite.Block{Record: n.disk.store.owed, Writes: run.draft.Writes()}
-		n.keepOffSite(seat, block, noted)
+		if !block.withheld || block.attestation == nil { // Otherwise a quorum has its copies there.
+			n.keepOffSite(seat, block, noted)
+		}
 		if before != nil && !rotates(before) {
 			n.offSite.keeper.Decided(seat, before, noted)
 		}

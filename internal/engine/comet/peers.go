@@ -98,6 +98,7 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		n.clock.forget(link.Peer)
 		return nil
 	})
+	defer n.lateness.hear(link.Peer, 0)
 	reported := reports{holder: p.key, keep: n.cfg.keepProofs}
 	queued := make(chan struct{}, maxQueued)
 	for {
@@ -112,7 +113,9 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 			continue
 		}
 		if m.kind == reportMessage {
-			m.report, m.proven = reported.read(m.body)
+			if m.report, m.proven = reported.read(m.body); m.report != nil {
+				n.lateness.hear(link.Peer, m.report.Height)
+			}
 		}
 		switch kept, enough := n.pile(m); {
 		case enough:
@@ -163,6 +166,7 @@ func (n *node) receive(m message) error {
 		if heard := m.report; heard != nil && p.link != nil {
 			heard.Keys = m.proven
 			n.core.Hear(m.peer, *heard)
+			n.keepLogFor(p.key, uint64(max(0, heard.Height)))
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 			n.followSeats()
 		}

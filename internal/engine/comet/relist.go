@@ -24,6 +24,7 @@ func (n *node) relist(nodes []Node) {
 		if !p.gone && !slices.ContainsFunc(others, p.is) {
 			p.gone, p.early, p.earlyBytes = true, nil, 0
 			n.core.RemovePeer(place)
+			n.disk.store.Disown(p.key.String())
 			n.greetings.alike.Delete(p.key)
 			n.noteStranger(generation.Stranger{Node: light.Node{Name: p.name}}, false)
 		}
@@ -35,6 +36,7 @@ func (n *node) relist(nodes []Node) {
 		if place < 0 {
 			place, n.peers = len(n.peers), append(n.peers, &peer{name: other.Name, key: other.Key})
 			n.core.AddPeer(other.Name)
+			n.keepLogFor(other.Key, 0)
 		}
 		linked[place] = mesh.Peer{Name: other.Name, Address: other.ConsensusAddress, Key: other.Key}
 		copiers = append(copiers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})

@@ -78,7 +78,9 @@ func (s *seating) takeOver() {
 
 // followSeats tells those that count validators off the driver's goroutine.
 func (s *shared) followSeats() {
-	s.clock.setSeats(s.core.Seats())
+	seats := s.core.Seats()
+	s.clock.setSeats(seats)
+	s.lateness.setSeats(seats)
 	toQuorum, _ := s.quorumTrip()
 	s.host.SetQuorumTrip(toQuorum)
 }

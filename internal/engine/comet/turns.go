@@ -77,7 +77,7 @@ func (f *forwarder) hasRoom() bool {
 		connected++
 	}
 	for _, peer := range f.seats.Peers {
-		if to := f.feeds[peer]; to != nil {
+		if to := f.feeds[peer]; to != nil && !to.copying {
 			if connected++; to.owedBytes >= crowdedBytes {
 				crowded++
 			}

@@ -1,6 +1,9 @@
 package handlers
 
 import (
+	"bytes"
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -59,6 +62,28 @@ func TestOnlyAHandlersOwnTimeMakesItASuspect(t *testing.T) {
 				t.Errorf("with %s, stuck is %v and rested is %v", name, stuck.Load(), rested.Load())
 			}
 		})
+	}
+}
+
+func TestOnlyAHandlersOwnTimeIsLoggedAsLong(t *testing.T) {
+	for _, own := range []bool{false, true} {
+		h, run := watched(t)
+		var log bytes.Buffer
+		h.logger = slog.New(slog.NewTextHandler(&log, nil))
+		synctest.Test(t, func(t *testing.T) {
+			h.Attempting(new(Attempt))
+			run("one", func() {
+				if !own {
+					h.Reading()
+					defer h.Reading()
+				}
+				time.Sleep(stuckAfterLooks * lookEvery * 9 / 10)
+			})
+			h.Attempting(nil)
+		})
+		if count := strings.Count(log.String(), "taking long"); count > 1 || (count == 1) != own {
+			t.Errorf("its own time %t: %s", own, &log)
+		}
 	}
 }
 

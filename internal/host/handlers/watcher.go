@@ -42,6 +42,8 @@ type Watcher struct {
 	running bool
 	watch   stopwatch
 	looks   int
+	// warned says that the run has been logged as long.
+	warned bool
 	// timed is the timing of the last work that was timed, which is usually that of the next.
 	timed *timing
 	// height is the latest block, and slowQueued and slowSends what slow services have taken of it.
@@ -119,7 +121,7 @@ func (h *Watcher) start(run *broker.Run) (parked bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.parked = h.vet(run)
-	h.run, h.running, h.looks = *run, true, 0
+	h.run, h.running, h.looks, h.warned = *run, true, 0, false
 	h.watch.start()
 	if h.parked {
 		h.looks = stuckAfterLooks - 1
@@ -199,10 +201,13 @@ func (h *Watcher) look() {
 	}
 	h.looks++
 	h.watch.look()
+	if h.seenLong() && !h.warned {
+		h.warned = true
+		h.logger.Warn("a handler is taking long, and the ledger waits for it", "handler", h.run.String())
+	}
 	switch h.looks {
 	case warnAfterLooks:
 		h.note()
-		h.logger.Warn("a handler is taking long, and the ledger waits for it", "handler", h.run.String())
 	case stuckAfterLooks:
 		h.logger.Error("a handler has not returned, and this node makes no block until it does",
 			"handler", h.run.String())

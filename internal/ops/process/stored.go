@@ -172,12 +172,12 @@ func firstSince(timeMs int64, last uint64, timeOf func(height uint64) (int64, er
 		middle := low + (high-low)/2
 		kept := middle
 		ms, err := timeOf(kept)
-		for isLost(err) && kept+1 < high {
+		for history.IsLost(err) && kept+1 < high {
 			kept++
 			ms, err = timeOf(kept)
 		}
 		switch {
-		case err != nil && !isLost(err):
+		case err != nil && !history.IsLost(err):
 			return 0, err
 		case err == nil && ms < timeMs:
 			low = kept + 1
@@ -186,10 +186,6 @@ func firstSince(timeMs int64, last uint64, timeOf func(height uint64) (int64, er
 		}
 	}
 	return low, nil
-}
-
-func isLost(err error) bool {
-	return errors.Is(err, history.ErrLost) || errors.Is(err, history.ErrDamaged)
 }
 
 // EndedIn lists those of a block's calls that a request asks for, which names its service alone.

@@ -25,6 +25,9 @@ var (
 	errNoArchive = errors.New("the ledger has no archive")
 )
 
+// IsLost reports whether a block could not be read because no sound copy of it is left.
+func IsLost(err error) bool { return errors.Is(err, ErrLost) || errors.Is(err, ErrDamaged) }
+
 type withoutArchive struct{}
 
 // WithoutArchive marks a request that others share, so that none of them waits for an archive that is slow.

@@ -120,5 +120,5 @@ func (s *Store) checkpoint(e *epoch) error {
 	if err := staged.apply(mark{height: height, whole: whole}); err != nil {
 		return err
 	}
-	return s.log.trim(min(height, attested), s.keptLogBytes(), s.Height())
+	return s.log.trim(min(height, attested), s.worthKeeping, s.Height())
 }

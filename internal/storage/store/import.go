@@ -99,7 +99,7 @@ func (s *Store) finishInstall(m mark) error {
 			return err
 		}
 	}
-	return s.log.trim(height, 0, height)
+	return s.log.trim(height, func([]keptFile) int { return 0 }, height)
 }
 
 // skip ends the history at a height up to which it is synced, and goes on from a later record, durably.

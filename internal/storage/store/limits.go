@@ -91,12 +91,12 @@ const (
 	runBytes      = 16 << 20
 	runsOfOneSize = 16
 
-	// A shared store keeps old log files up to one keptLogShare-th of its state's size: a node that
-	// is further behind than that does about as well to copy the state. During an export it keeps as
-	// much as the state and exportLogBytes more, for the blocks that are made meanwhile.
+	// A shared store keeps old log files up to one keptLogShare-th of its state's size, for a node that is put back.
+	// For a sibling that lacks them, and during an export, it keeps as much as the state and siblingLogBytes more. A
+	// node that is further behind than that does better to copy the state.
 	keptLogShare    = 16
 	maxKeptLogBytes = 4 << 30
-	exportLogBytes  = 1 << 30
+	siblingLogBytes = 1 << 30
 
 	// tableBytes keeps each table's bloom filter, which is read whole, near 100 KiB.
 	tableBytes = 4 << 20

@@ -124,10 +124,10 @@ func (l *blockLog) close() error {
 	return file.Close()
 }
 
-// trim retires the files that hold nothing after a height. Up to keepBytes of the newest are kept for other nodes.
+// trim retires the files that hold nothing after a height. keep says how many of the newest stay for other nodes.
 // It then gives up the files of the journal that neither they nor a store of so many blocks need.
-func (l *blockLog) trim(height uint64, keepBytes int64, blocks uint64) error {
-	first, err := l.retire(height, keepBytes)
+func (l *blockLog) trim(height uint64, keep func([]keptFile) int, blocks uint64) error {
+	first, err := l.retire(height, keep)
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (l *blockLog) trim(height uint64, keepBytes int64, blocks uint64) error {
 }
 
 // retire returns the first height of the files that are left.
-func (l *blockLog) retire(height uint64, keepBytes int64) (oldest uint64, err error) {
+func (l *blockLog) retire(height uint64, keep func([]keptFile) int) (oldest uint64, err error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
 	for len(l.firsts) > 1 && l.firsts[1] <= height+1 {
@@ -153,20 +153,25 @@ func (l *blockLog) retire(height uint64, keepBytes int64) (oldest uint64, err er
 	if err != nil {
 		return 0, err
 	}
-	oldest = l.firsts[0]
+	var files []keptFile
+	next := l.firsts[0]
 	for _, first := range slices.Backward(kept) {
-		path := l.dir.join(numberedName(keptPrefix, first))
-		info, err := l.dir.fs.Stat(path)
+		info, err := l.dir.fs.Stat(l.dir.join(numberedName(keptPrefix, first)))
 		if err != nil {
 			return 0, err
 		}
-		if keepBytes -= info.Size() + l.journal.quotedBytes(first, oldest); keepBytes > 0 {
-			oldest = first
-		} else if err := l.dir.fs.Remove(path); err != nil {
+		files, next = append(files, keptFile{first, next - 1, info.Size() + l.journal.quotedBytes(first, next)}), first
+	}
+	count := keep(files)
+	for _, file := range files[count:] {
+		if err := l.dir.fs.Remove(l.dir.join(numberedName(keptPrefix, file.first))); err != nil {
 			return 0, err
 		}
 	}
-	return oldest, nil
+	if count == 0 {
+		return l.firsts[0], nil
+	}
+	return files[count-1].first, nil
 }
 
 // read returns the consecutive blocks of all the files.

@@ -20,20 +20,6 @@ type Change struct {
 	Writes []byte
 }
 
-// Share makes the store keep some log files that it no longer needs, for nodes that are behind.
-func (s *Store) Share() { s.shared.Store(true) }
-
-func (s *Store) keptLogBytes() int64 {
-	if !s.shared.Load() {
-		return 0
-	}
-	state := s.tables.bytes.Load()
-	if s.exports.Load() > 0 {
-		return state + exportLogBytes
-	}
-	return min(state/keptLogShare, maxKeptLogBytes)
-}
-
 // Logged returns the record of a recent committed block, attested or not, as a Change has it.
 func (s *Store) Logged(height uint64) (*ledgerv1.Block, error) {
 	changes, err := s.Changes(height, 1, 1)

@@ -20,6 +20,7 @@ func Open(path string, options Options) (*Store, error) {
 	options.GenerationBytes = cmp.Or(options.GenerationBytes, defaultGenerationBytes)
 	options.onceBytes = cmp.Or(options.onceBytes, onceBytes)
 	options.journalBytes = cmp.Or(options.journalBytes, journalBytes)
+	options.siblingLogBytes = cmp.Or(options.siblingLogBytes, siblingLogBytes)
 	dir := directory{options.FS, path}
 	if err := dir.make(); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)

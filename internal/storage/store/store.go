@@ -51,8 +51,8 @@ type Options struct {
 	GenerationBytes int
 
 	// These are set by tests.
-	runBytes, journalBytes int64
-	onceBytes              int
+	runBytes, journalBytes, siblingLogBytes int64
+	onceBytes                               int
 }
 
 // Store is one open data directory.
@@ -77,8 +77,9 @@ type Store struct {
 	checkpointing chan struct{} // closed unless a checkpoint is running
 	nextMemo      memo          // what the last checkpoint left for the next epoch, or nil
 
-	shared  atomic.Bool  // other nodes may ask for the log
-	exports atomic.Int32 // those that are open
+	shared   atomic.Bool  // other nodes may ask for the log
+	exports  atomic.Int32 // those that are open
+	siblings siblings
 
 	mu      sync.Mutex
 	height  uint64

@@ -20,7 +20,7 @@ type misses struct {
 // then spent before the slot, and cost no time. A wrong guess costs one vote for nothing, or one quick round.
 //
 // A validator is present if its node is connected, signing and not silent, and has the last block. It may be a little
-// late with that.
+// late with that, unless it says that it usually is.
 func (n *Node) outlook() *Outlook {
 	b := n.ballot
 	view := &Outlook{Turns: b.Turns, Self: n.self, Slot: b.slot, Patience: n.cfg.Patience()}
@@ -28,6 +28,9 @@ func (n *Node) outlook() *Outlook {
 	ready := n.others(func(p *peer) bool { return isSigning(p) && p.Height >= b.Height-1 })
 	nearly := n.others(func(p *peer) bool { return isSigning(p) && p.Height == b.Height-2 })
 	audible := n.others(func(p *peer) bool { return isSigning(p) && (!p.silent || n.strain > 0) })
+	for turn, late := range n.latecomers() {
+		ready[turn], nearly[turn] = ready[turn] && !late, nearly[turn] && !late
+	}
 	for turn, validator := range b.Turns {
 		trusted := (ready[turn] || n.holds(validator)) && n.misses[validator].until < b.Height
 		if trusted && (audible[turn] || n.holds(validator)) || !n.due(b.slot.Add(-n.cfg.Interval/2)) ||

@@ -25,6 +25,8 @@ type Ballot struct {
 	CoreWait time.Duration
 	// LastSteps is how many the last block took.
 	LastSteps uint64
+	// LastRun is how long this node took to run it.
+	LastRun time.Duration
 }
 
 // ballot is all that a node knows about that height.
@@ -90,6 +92,9 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	}
 	if last := n.ballot; last != nil {
 		b.lastTook, b.lastWait = last.overdue(now), max(0, last.opened.Sub(last.begun))
+		n.noteRun(next.LastRun)
+	} else {
+		n.noteRun(0) // It was run by another node, or before the start.
 	}
 	if !next.LastStamp.IsZero() {
 		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)

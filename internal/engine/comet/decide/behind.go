@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -101,8 +100,7 @@ func (n *Node) rememberProof() {
 func (n *Node) IsBehind() bool {
 	f := &n.facts
 	lacks := max(n.marked, n.proven, f.Height, f.Base) > f.Attested || !f.Loaded && f.Height > 0
-	passed := quorum.OverAThird(n.count(func(p *peer) bool { return p.connected && p.Height > n.height }), len(n.turns))
-	return !n.answering && (lacks || passed || n.ballot == nil || f.Held != "")
+	return !n.answering && (lacks || n.isOffered() || n.ballot == nil || f.Held != "")
 }
 
 // isOvertaken reports whether a later block keeps this node from answering. One that answers already is often a

@@ -33,7 +33,7 @@ func (b *ballot) likelyCut() time.Time {
 // arrived could not wait for the next look.
 func (n *Node) cutAhead() {
 	b, left := n.ballot, n.ballot.likelyCut().Sub(n.facts.Now)
-	mayCut := b.Parts && n.proposer(n.round()) == n.self && !n.facts.Trial.Failed && left >= partTravel
+	mayCut := b.Parts && n.proposer(n.round()) == n.self && !n.facts.Trial.Failed && !n.facts.Late && left >= partTravel
 	lead := max(n.cfg.Interval, min(b.lastWait, oldestParts)) / 2
 	if !mayCut || !n.due(b.likelyCut().Add(-lead)) || !n.due(b.nextLook) {
 		return

@@ -37,6 +37,8 @@ type Facts struct {
 	LacksParent bool
 	// Mute says that the signer of its key fails. Its machine waits for that, but no peer should wait for the node.
 	Mute bool
+	// Late is what its Lateness says.
+	Late bool
 	// Unlifted, if set, is why the node may neither sign nor answer under the ledger's rules.
 	Unlifted string
 	// LiftsTo is as in Report.

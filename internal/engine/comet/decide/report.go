@@ -36,6 +36,8 @@ type Report struct {
 	InDoubt bool `json:"in_doubt,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
+	// Late says that it has lately had its blocks well after a quorum, and is not to be waited for as a proposer.
+	Late bool `json:"late,omitempty"`
 	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
 	Keys   [][]byte `json:"keys"`
 	Proofs [][]byte `json:"proofs"`
@@ -69,7 +71,7 @@ type told struct {
 type news struct {
 	height, wanted             int64
 	witness, oneShort, signing bool
-	searching                  bool
+	searching, late            bool
 	keys                       int
 	passed                     Step
 	liftsTo                    uint32
@@ -84,8 +86,8 @@ func (n *Node) report() {
 		return
 	}
 	now := news{
-		n.height, n.wanted(), n.witness(), n.oneShort(), n.signing, n.isSearching(), len(n.own), n.passed,
-		n.facts.LiftsTo,
+		n.height, n.wanted(), n.witness(), n.oneShort(), n.signing, n.isSearching(), n.facts.Late, len(n.own),
+		n.passed, n.facts.LiftsTo,
 	}
 	every := max(reportEvery, 3*n.cfg.Interval/2)
 	if n.Idle() && n.answering && n.facts.Attested == n.facts.Height && n.facts.ClockSteady {
@@ -98,7 +100,7 @@ func (n *Node) report() {
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
 		Searching: now.searching, Signing: n.signing, Passed: n.passed.Number(), Last: n.last, LiftsTo: now.liftsTo,
-		Wanted: now.wanted, CoreWait: n.coreWait,
+		Wanted: now.wanted, CoreWait: n.coreWait, Late: now.late,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))
@@ -131,6 +133,7 @@ func (n *Node) obstacle() string {
 		return ""
 	}
 	stored, absent := n.facts.Height, n.names(func(p *peer) bool { return !p.linked })
+	lacks := n.proven > 0 || max(n.cfg.Marked, n.cfg.Traced) > stored && n.facts.Unlifted == ""
 	switch {
 	case n.facts.Held != "":
 		return n.facts.Held
@@ -139,6 +142,8 @@ func (n *Node) obstacle() string {
 	case n.isForsaken():
 		return "the other validators have gone on with another history than this node's: see \"Frozen peer\" in " +
 			"docs/on-call/runbook.md"
+	case lacks && n.isOffered():
+		return n.catchingUp()
 	case n.proven > 0:
 		return n.proof.Explain(uint64(stored)) + remedy
 	case n.cfg.Marked > stored && n.facts.Unlifted == "":
@@ -165,7 +170,20 @@ func (n *Node) obstacle() string {
 	case n.facts.Uncopied != "" && n.ballot != nil:
 		return n.facts.Uncopied
 	}
-	return fmt.Sprint("it is catching up, and has block ", stored)
+	return n.catchingUp()
+}
+
+// catchingUp names no block while the node copies, since the facts then stand still.
+func (n *Node) catchingUp() string {
+	if n.ballot == nil {
+		return "it is catching up, by copying from the other nodes"
+	}
+	return fmt.Sprint("it is catching up, and has block ", n.facts.Height)
+}
+
+// isOffered reports whether enough validators have later blocks for this node to get them with no help.
+func (n *Node) isOffered() bool {
+	return quorum.OverAThird(n.count(func(p *peer) bool { return p.connected && p.Height > n.height }), len(n.turns))
 }
 
 func hasClaimed(p *peer) bool { return p.first > 0 }

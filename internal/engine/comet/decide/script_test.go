@@ -135,6 +135,7 @@ func (s *script) tell(w words) {
 	case "ballot": // a proposes in round 0 of every fourth height
 		f.Height, f.Attested, f.Decided, f.Work, f.Trial = w.number(1)-1, w.number(1)-1, false, false, Trial{}
 		next := Ballot{Height: w.number(1), Turns: s.turns, Parts: w.has("parts"), Ahead: w.named("ahead")}
+		next.LastRun = time.Duration(w.named("ran")) * ms
 		if next.Height > 1 {
 			next.LastStamp = f.Now
 		}
@@ -180,6 +181,8 @@ func (s *script) tell(w words) {
 		f.Trial.Failed = true
 	case "work":
 		f.Work = true
+	case "late":
+		f.Late = true
 	case "chore":
 		f.Chore = true
 	case "wanted":
@@ -217,7 +220,7 @@ func (s *script) tellOf(name string, w words) {
 		})
 	case "hear":
 		r := from(name, w.number(1), !w.has("searching"))
-		r.Searching = w.has("searching")
+		r.Searching, r.Late = w.has("searching"), w.has("late")
 		if w.has("spare") {
 			r.Keys = nil
 		}

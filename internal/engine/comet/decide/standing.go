@@ -79,6 +79,8 @@ type standing struct {
 	// current is set once it has every block that anyone can have shown before it started.
 	current bool
 	lagging bool
+	// lastRun is how long the last block took to run, and runsIn the less of that and the one before.
+	lastRun, runsIn time.Duration
 	// reached counts the validators in touch, with this node, and signers the others that sign.
 	reached, signers int
 }
@@ -347,9 +349,12 @@ func (s *standing) awaitsAttestation(p *peer) bool {
 }
 
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
-// its peers' state. Over a third must say so, unless the node has no work to lose by it.
+// from its peers, or is not worth running. Over a third must say so, unless the node has no work to lose by it.
 func (s *standing) tooFarBehind() bool {
 	hasWork := func(p *peer) bool { return !s.isPast(p) && (s.offersNext(p) || s.awaitsAttestation(p)) }
+	if s.isOutpaced() {
+		return true
+	}
 	if !slices.ContainsFunc(s.peers, s.isPast) {
 		return false
 	}

@@ -108,8 +108,7 @@ func (n *Node) giveProposal() {
 	}
 	backed := b.votes.backed[p.Block]
 	if !backed && !n.cfg.timely(p.Age, p.Round) {
-		n.refuse(p, fmt.Errorf("its time is %v from this node's clock: compare the validators' clocks",
-			-p.Age.Round(time.Millisecond)))
+		n.refuse(p, untimely(p.Age.Round(time.Millisecond)))
 		return
 	}
 	objection, here := b.gathered[p.Manifest]
@@ -128,6 +127,14 @@ func (n *Node) giveProposal() {
 	default:
 		n.refuse(p, objection)
 	}
+}
+
+// untimely blames no clock for an old stamp, since a proposer whose own is behind goes by the others'.
+func untimely(age time.Duration) error {
+	if age > 0 {
+		return fmt.Errorf("it came %v after it was cut, so this node or its proposer is slow or was paused", age)
+	}
+	return fmt.Errorf("its time is %v ahead of this node's clock: compare the validators' clocks", -age)
 }
 
 func (n *Node) refuse(p *offer, reason error) {
