@@ -161,6 +161,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
 - [cold-sides](cold-sides.md): why a far flood began at 3 MB/s, and how side connections get their buffers.
 - [easing](easing.md): which ledgers leave longer gaps when cores are short, and how soon.
+- [staying-level](staying-level.md): a slow validator that stayed behind, and the calls that waited for it.
 - [rejoining](rejoining.md): why a restarted validator took up to a minute to vote.
 - [far-silence](far-silence.md): how soon a relay leaves a node that hangs across an ocean.
 - [bound-fence](bound-fence.md): why no file moves a ledger's bucket, and no block does either.

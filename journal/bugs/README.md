@@ -813,13 +813,16 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-full-node-makes-query-blame-the-contract](slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
 - [slow-link-makes-a-relay-hop-between-nodes](slow-link-makes-a-relay-hop-between-nodes.md): A slow link made a relay abandon a moving transfer again and again.
 - [slow-member-delays-sound-pairs](slow-member-delays-sound-pairs.md): A slow member delayed every sparse call between two others.
+- [slow-node-blames-others](slow-node-blames-others.md): A slow node blamed clocks and handlers, and suggested a restore.
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [slow-node-keeps-its-relays](slow-node-keeps-its-relays.md): Calls waited for one slow node of a hub.
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
+- [slow-validator-stays-behind](slow-validator-stays-behind.md): A validator that fell behind copied the whole state again and again.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [small-requests-decode-to-gigabytes](small-requests-decode-to-gigabytes.md): Small requests decoded to gigabytes.
 - [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.

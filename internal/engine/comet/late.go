@@ -29,7 +29,14 @@ type lateness struct {
 func (l *lateness) setSeats(seats decide.Seats) { l.note(func() { l.seats = seats }) }
 
 // hear takes zero for a peer whose link has ended.
-func (l *lateness) hear(peer int, height int64) { l.note(func() { l.heights[peer] = height }) }
+func (l *lateness) hear(peer int, height int64) {
+	l.note(func() {
+		if l.heights == nil {
+			l.heights = map[int]int64{}
+		}
+		l.heights[peer] = height
+	})
+}
 
 func (l *lateness) reach(height int64) { l.note(func() { l.own = height }) }
 

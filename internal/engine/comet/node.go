@@ -36,7 +36,7 @@ type shared struct {
 	host      *host.Host
 	clock     *clock
 	forwarder *forwarder
-	lateness  *lateness
+	lateness  lateness
 	// injector is nil unless the node allows faults.
 	injector *fault.Injector
 	// seatKey is the key of the node's seat, or nil.
@@ -107,7 +107,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared
-	n.lateness = &lateness{sendAway: n.sendRelaysAway, heights: map[int]int64{}}
+	n.lateness.sendAway = n.sendRelaysAway
 	n.plan.clock, n.plan.pacer = n.clock, decide.Pacer{Interval: cfg.Interval}
 	n.clock.setSkew(cfg.skew)
 	if err := n.openKeys(); ctx.Err() != nil {
