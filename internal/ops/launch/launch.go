@@ -66,12 +66,13 @@ func Specs(layout netfile.Layout, processes []netfile.Process) []Spec {
 // core as its own: it would wake idle threads to look for work at each message, and start a collector
 // worker for each core. What the operator has set is kept.
 func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
-	threads := min(cores, max(2, cores/count))
+	// A hub's node may have more work than all others together. Each takes only the threads that its load needs.
+	threads := min(cores, max(8, cores/count))
 	if role == netfile.RoleRelay {
 		threads = max(1, min(4, cores/count))
 	}
 	if role == netfile.RoleGateway {
-		// A hub's gateway may have more work than all others together. Each keeps to one thread until it needs more.
+		// So may its gateway, which keeps to one thread until it needs more.
 		threads = min(cores, max(4, cores/count))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -9,25 +9,30 @@ import (
 )
 
 const (
-	// A node's work comes in bursts, and a call waits for each. So it keeps to one thread only under lightCores, where
-	// a burst is short and waking threads is a fifth of its cost. See journal/cheaper-block.md.
-	lightCores = 0.2
-	// Its load is judged once it has used leastWork, or after longestWindow.
+	// A node's work comes in bursts, and a call waits for each. So it has a further thread for each threadCores that it
+	// uses. On one thread a burst is then short, and waking others would be a fifth of its cost. See
+	// journal/cheaper-block.md and journal/hub-turn.md.
+	threadCores = 0.2
+	// It gains threads once it has used leastWork, and loses them only after longestWindow.
 	leastWork     = 100 * time.Millisecond
 	longestWindow = 2 * wake.Beat
 )
 
-// A gauge tells a light load from a heavy one. Its zero value is light.
+// A gauge tells how many threads a load needs.
 type gauge struct {
-	heavy        bool
+	threads      int
 	used, window time.Duration
 }
 
 // observe takes the CPU time that was used in the time since its last call.
 func (g *gauge) observe(used, elapsed time.Duration) {
 	g.used, g.window = g.used+used, g.window+elapsed
-	if g.window >= longestWindow || !g.heavy && g.used >= leastWork {
-		*g = gauge{heavy: g.used.Seconds() >= lightCores*g.window.Seconds()}
+	if g.window < longestWindow && g.used < leastWork {
+		return
+	}
+	needed := 1 + int(g.used.Seconds()/g.window.Seconds()/threadCores)
+	if g.window >= longestWindow || needed > g.threads || g.threads == 1 {
+		*g = gauge{threads: needed}
 	}
 }
 
@@ -35,9 +40,9 @@ func (g *gauge) observe(used, elapsed time.Duration) {
 func FitLight() (stop func()) { return start(followGauge) }
 
 func followGauge(ctx context.Context, collected wake.Signal) {
-	threads := map[bool]int{false: 1, true: runtime.GOMAXPROCS(0)}
-	defer use(threads[true])
-	g := gauge{heavy: true} // A start is a rush of work.
+	most := runtime.GOMAXPROCS(0)
+	defer use(most)
+	g := gauge{threads: most} // A start is a rush of work.
 	for began, used := time.Now(), cpuTime(); ; {
 		select {
 		case <-ctx.Done():
@@ -47,7 +52,7 @@ func followGauge(ctx context.Context, collected wake.Signal) {
 		}
 		now, total := time.Now(), cpuTime()
 		g.observe(total-used, now.Sub(began))
-		use(threads[g.heavy])
+		use(min(g.threads, most))
 		began, used = now, total
 	}
 }
