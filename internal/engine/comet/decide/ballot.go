@@ -23,8 +23,9 @@ type Ballot struct {
 	Polls bool
 	// CoreWait is how long the node's threads have lately waited for a core, if it MayEase.
 	CoreWait time.Duration
-	// LastSteps is how many the last block took.
+	// LastSteps is how many the last block took, and LastRun how long this node took to run it.
 	LastSteps uint64
+	LastRun   time.Duration
 }
 
 // ballot is all that a node knows about that height.
@@ -159,10 +160,13 @@ func (n *Node) KeyBacked(round int32) {
 }
 
 // TakeDraft reports whether to start on a manifest that a peer has sent unsigned. Only the round's proposer may send
-// any, and none after a whole one.
+// a whole one, and none after that. Parts may also come from the one who will propose in its place.
 func (n *Node) TakeDraft(from int, whole bool) bool {
 	b, turn := n.ballot, n.peers[from].turn
-	if b.drafted || turn == noTurn || n.turns[turn] != n.proposer(n.round()) {
+	if b.drafted || turn == noTurn {
+		return false
+	}
+	if sender := n.turns[turn]; sender != n.proposer(n.round()) && (whole || sender != n.likelyProposer()) {
 		return false
 	}
 	b.drafted = whole

@@ -28,6 +28,27 @@ func TestOnlyTheRoundsProposerMaySendDraftsUpToAWholeOne(t *testing.T) {
 	}
 }
 
+func TestOnlyPartsAreTakenFromTheValidatorThatWillProposeInPlaceOfAnAbsentOne(t *testing.T) {
+	const b, c, d = 0, 1, 2
+	if n := nodeAfter("0 settled 9"); n.TakeDraft(c, false) {
+		t.Error("it takes parts from the second proposer while the first is level")
+	}
+	for _, absence := range []string{"lose b", "hear b 8", "hear b 6 signing"} {
+		n := nodeAfter("0 settled 9", "10 "+absence)
+		got := []bool{n.TakeDraft(d, false), n.TakeDraft(c, true), n.TakeDraft(c, false), n.TakeDraft(b, true)}
+		if !slices.Equal(got, []bool{false, false, true, true}) {
+			t.Errorf("after %q it took %v", absence, got)
+		}
+	}
+}
+
+func TestPartsOutlastTheRoundsThatAreSkippedBeforeTheirs(t *testing.T) {
+	n := nodeAfter("0 settled 11 parts", "1000 entered 1")
+	if !n.KeepsParts(oldestParts) || n.KeepsParts(oldestParts+ms) {
+		t.Error("they do not last for oldestParts")
+	}
+}
+
 func TestAProposerCannotMakeANodeHoldManyProposals(t *testing.T) {
 	n := nodeAfter("0 settled 9", "10 entered 1, offer 2 X")
 	for round, want := range map[int32]bool{0: true, 2: false, 9: true, 10: false} {

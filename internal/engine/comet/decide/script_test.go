@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -128,6 +129,7 @@ func (s *script) tell(w words) {
 		s.tell(words{"ballot", "1"})
 		s.tell(words{"hear", "bcd", "0"})
 		s.node.cfg.Saves = int(w.named("saves"))
+		s.node.cfg.Interval = cmp.Or(time.Duration(w.named("interval"))*ms, time.Second)
 		s.node.startedAt = origin.Add(-time.Hour)
 		s.tell(append(words{"ballot"}, w[1:]...))
 		s.tell(words{"hear", "bcd", fmt.Sprint(w.number(1) - 1), "signing"})
@@ -135,6 +137,7 @@ func (s *script) tell(w words) {
 	case "ballot": // a proposes in round 0 of every fourth height
 		f.Height, f.Attested, f.Decided, f.Work, f.Trial = w.number(1)-1, w.number(1)-1, false, false, Trial{}
 		next := Ballot{Height: w.number(1), Turns: s.turns, Parts: w.has("parts"), Ahead: w.named("ahead")}
+		next.LastRun = time.Duration(w.named("ran")) * ms
 		if next.Height > 1 {
 			next.LastStamp = f.Now
 		}
