@@ -154,6 +154,7 @@ type Host struct {
 	handlers   *handlers.Watcher
 	queries    *query.Runner
 	budget     budget
+	turns      turns
 	senders    senders
 	announcer  announcer
 	ring       *keyring.Ring

@@ -65,9 +65,12 @@ func (in *intake) with(f func(*mempool.Pool)) bool {
 // Fill offers take the transactions for one block, in the order to run them and within BlockBytes. It
 // holds no lock meanwhile. Those that are taken stay until Executed shows that they ran, so a block
 // that is proposed and never made costs nothing.
-func (h *Host) Fill(take func(*txn.Tx) Fate) {
+func (h *Host) Fill(take func(*txn.Tx) Fate) { h.fill(0, take) }
+
+// fill takes a room as Plan.Within does.
+func (h *Host) fill(room int, take func(*txn.Tx) Fate) {
 	var plan *mempool.Plan
-	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
+	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan().Within(room) }) {
 		return
 	}
 	failed := plan.Fill(h.ifAssured(h.withinDisk(h.budget.bound(take))))
@@ -113,6 +116,7 @@ func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
 	h.setKey(state.OwnKey())
 	h.intake.alarm.set(state.AlarmMs(), h.intake.arrived)
 	h.intake.with(func(pool *mempool.Pool) {
+		pool.SetRoom(h.room())
 		move(pool, state)
 		h.intake.announceAll()
 		tip, h.intake.tip = h.intake.tip, share(tip)

@@ -76,6 +76,7 @@ func (c collector) collectTraffic(emit emitter) {
 	c.intake.with(func(pool *mempool.Pool) { transactions, size = pool.Due() })
 	emit("mempool_transactions", "Transactions that wait for a block.", float64(transactions), nil)
 	emit("mempool_bytes", "Bytes that wait for a block.", float64(size), nil)
+	emit("block_room_bytes", "Work that this node would put in a block, or 0 for any.", float64(c.room()), nil)
 
 	c.streams.mu.Lock()
 	open := len(c.streams.open)

@@ -5,9 +5,10 @@ import (
 	"sync"
 
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// keptHeights outlasts a transaction's stay in the mempool.
+// keptHeights is how long a transaction is kept after it came, or was last renewed.
 const keptHeights = 16
 
 // bodies is the transactions that this node has seen and no block has yet held, by hash. It has those
@@ -26,7 +27,7 @@ type bodies struct {
 
 type body struct {
 	raw []byte
-	// height is the last block when it arrived.
+	// height is the last block when it arrived or was renewed.
 	height int64
 	// position is where it ends in all that this node has let out, or unspread before that, or zero if a peer sent it.
 	position uint64
@@ -163,6 +164,19 @@ func (b *bodies) forget(w *want) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.wants, w)
+}
+
+// renew keeps what waits in the mempool, where a backlog may stay for many blocks. Its proposer would otherwise have
+// to send it all again while the block waits.
+func (b *bodies) renew(waiting []*txn.Tx) {
+	for _, tx := range waiting {
+		id, _ := b.identify(tx.Raw)
+		b.mu.Lock()
+		if held, known := b.held[id]; known {
+			b.held[id] = body{held.raw, b.height, held.position}
+		}
+		b.mu.Unlock()
+	}
 }
 
 // advance drops the transactions of a block, and those that have waited too long.

@@ -224,6 +224,7 @@ func (c *chain) publish() error {
 				return err
 			}
 			c.host.Publish(publication)
+			c.host.Turned(block.record)
 			c.metrics.published.Observe(time.Since(block.since).Seconds())
 		}
 	}

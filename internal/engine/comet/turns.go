@@ -130,6 +130,9 @@ func (f *forwarder) pull(to *feed) []mesh.Message {
 
 // advance follows a block. No peer is owed its transactions any longer: one that lacks them asks.
 func (f *forwarder) advance(height int64, included []hash, seats decide.Seats) {
+	if height%(keptHeights/2) == 0 {
+		f.bodies.renew(f.host.Pending())
+	}
 	f.bodies.advance(height, included)
 	f.dropLapsed()
 	f.mu.Lock()

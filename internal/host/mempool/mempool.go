@@ -21,7 +21,7 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// LapseBlocks is the number of blocks in a row that may pass a queue over before it is dropped.
+// LapseBlocks is the number of blocks in a row that may pass a queue over, with room to spare, before it is dropped.
 const LapseBlocks = 10
 
 // Config describes the ledger.
@@ -79,6 +79,8 @@ type Pool struct {
 	delivered load
 	// crowded means that more steps waited for the last block than it holds.
 	crowded bool
+	// room is as in SetRoom.
+	room int
 	// rebuilds counts the times that the queues were run again, after which no stage is of use.
 	rebuilds int
 }
@@ -95,8 +97,8 @@ type entry struct {
 type queue struct {
 	entries []entry
 	load
-	// waited counts the blocks in a row that left the first entry here.
-	waited int
+	// waited counts the blocks in a row that left the first entry here, and spurned those that had room for it.
+	waited, spurned int
 }
 
 func (q *queue) push(e entry) {
@@ -145,9 +147,8 @@ func (p *Pool) Advance(state State) {
 	p.adopt(state)
 	queues := p.queues()
 	heads := make([]*txn.Tx, len(queues))
-	steps := 0
+	before := loadIn(queues)
 	for i, q := range queues {
-		steps += q.steps
 		for j := range q.entries {
 			q.entries[j].blocks++
 		}
@@ -155,27 +156,37 @@ func (p *Pool) Advance(state State) {
 			heads[i] = q.entries[0].tx
 		}
 	}
-	p.crowded = steps > p.config.BlockSteps
+	p.crowded = before.steps > p.config.BlockSteps
 	p.rebuild(nil)
 	for _, l := range p.lanes {
 		if len(l.entries) > 0 && p.waitsOnItself(l.peer) {
 			l.entries[0].blocks = 0
 		}
 	}
-	lapsed := false
+	// Another proposer's room may be smaller than this node's.
+	lapsed, wasFull := false, p.room > 0 && before.work()-loadIn(queues).work() >= p.room/2
 	for i, q := range queues {
 		if len(q.entries) == 0 || q.entries[0].tx != heads[i] || i < len(p.lanes) && p.IsHeld(p.lanes[i].peer) {
-			q.waited = 0
+			q.waited, q.spurned = 0, 0
 			continue
 		}
-		q.waited++
-		if q.waited >= LapseBlocks {
+		if q.waited, q.spurned = q.waited+1, q.spurned+1; wasFull {
+			q.spurned = 0
+		}
+		if q.spurned >= LapseBlocks {
 			*q, lapsed = queue{}, true
 		}
 	}
 	if lapsed {
 		p.rebuild(nil)
 	}
+}
+
+func loadIn(queues []*queue) (sum load) {
+	for _, q := range queues {
+		sum = sum.plus(q.load)
+	}
+	return sum
 }
 
 // IsHeld is as in Config.

@@ -26,13 +26,19 @@ type Plan struct {
 	lanes, queues       int
 	batchBytes          int
 	afterCrowded        bool
+	// room is as in Within, and waiting the load of all queues.
+	room    int
+	waiting load
 }
 
 type turn struct {
 	entry
-	queue int
+	// place is that in its queue, which has waited for so many blocks.
+	queue, place, waited int
 	// rank is what its queue will have had of the block once this is taken.
 	rank int
+	// These are its queue's tally with it, if the room has to be shared.
+	heaviest, finishing int
 }
 
 // Plan prepares a block.
@@ -42,16 +48,18 @@ func (p *Pool) Plan() *Plan {
 	}
 	for i, q := range p.queues() {
 		var sum load
+		plan.waiting = plan.waiting.plus(q.load)
 		for place, e := range q.entries {
 			// A queue's claim doubles with each block that passes it over.
 			// Records come next after the lanes, and go with the deliveries.
 			sum = sum.plus(e.load)
+			t := turn{entry: e, queue: i, place: place, waited: q.waited}
 			if i <= plan.lanes {
-				claim := max(sum.bytes, place*p.config.BlockBytes/deliveryPlaces)
-				plan.deliveries = append(plan.deliveries, turn{e, i, claim >> q.waited})
+				t.rank = max(sum.bytes, place*p.config.BlockBytes/deliveryPlaces) >> q.waited
+				plan.deliveries = append(plan.deliveries, t)
 			} else {
-				plan.batches = append(plan.batches, turn{e, i, sum.steps >> q.waited})
-				plan.batchBytes += e.bytes
+				t.rank = sum.steps >> q.waited
+				plan.batches, plan.batchBytes = append(plan.batches, t), plan.batchBytes+e.bytes
 			}
 		}
 	}
@@ -62,9 +70,10 @@ func (p *Pool) Plan() *Plan {
 // batches half of the bytes and of the places. It returns those that failed, for Drop.
 //
 // The next turn goes to the queue that will have had the least of the block (R9), by its bytes or its places.
-// So every route's few live messages come before another's backlog.
+// So every route's few live messages come before another's backlog. What is over a route's share of the room comes
+// last, until the room is used up. One such transaction is always offered, however large.
 func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
-	block, places := load{}, 0
+	block, places, over := load{}, 0, plan.share()
 	had, stopped := make([]load, plan.queues), make([]bool, plan.queues)
 	offer := func(turns []turn, fits func(turn) bool) {
 		slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.rank, b.rank) })
@@ -85,16 +94,28 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 		}
 	}
 	deliveryBytes := plan.config.BlockBytes - min(plan.batchBytes, plan.config.BlockBytes/2)
-	offer(plan.deliveries, func(t turn) bool {
+	deliveryFits := func(t turn) bool {
 		// Messages past a block's steps could only be written to inboxes, which makes the block slow.
 		useful := block.steps < plan.config.BlockSteps ||
 			had[t.queue].steps < plan.config.share(1, max(1, plan.lanes)).steps
 		return useful && places < deliveryPlaces && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
-	})
+	}
+	offer(plan.deliveries, deliveryFits)
 	// New calls give way to a burst that this block can finish: an outcome that waits is a block late for
 	// certain, but a new call often still makes the same block of its destination. They never give way twice
 	// running, or to a backlog.
 	giveWay := !plan.afterCrowded && block.steps <= plan.config.BlockSteps
-	offer(plan.batches, func(t turn) bool { return !giveWay || block.steps+t.steps <= plan.config.BlockSteps })
+	batchFits := func(t turn) bool { return !giveWay || block.steps+t.steps <= plan.config.BlockSteps }
+	offer(plan.batches, batchFits)
+	shared := places
+	offer(over, func(t turn) bool {
+		if places > shared && block.work()+t.work()/2 > plan.room {
+			return false
+		}
+		if t.tx.Batch != nil {
+			return batchFits(t)
+		}
+		return deliveryFits(t)
+	})
 	return failed
 }

@@ -1,0 +1,122 @@
+// Package room learns how much work a ledger can put in a block without making the block slow.
+//
+// A block's turn, from its cut to its attestation, takes a fixed time and a time for each byte of work. The room is the
+// work that fills a turn of an interval and a quarter, or of three times the fixed time if that is longer. So a slow
+// bucket or a long link costs a busy ledger about a third of its time at most. See journal/bounded-blocks.md.
+package room
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// leastTurn leaves a ledger with short blocks the time to take an ordinary rush in one.
+	leastTurn = 250 * time.Millisecond
+	// A full block's turn is at least so many times its fixed time.
+	turnTimes = 3
+	// Least is the smallest room. A quarter of it still holds a relay's largest piece.
+	Least = 2 << 20
+
+	// firstRate is the bytes a second that a node assumes until it has seen a heavy block.
+	firstRate = 32e6
+	// The room is at most what firstRate allows, or so many times the last heavy block.
+	mostGrowth = 2
+
+	// Full blocks cannot show which of the two times has changed. So a full ledger has a light one, with a part of the
+	// room, at one height in so many. That is a prime, so that proposers take turns.
+	lightParts, lightEvery = 4, 17
+	// It also has one after a turn that was so many times too long, or shorter than expected.
+	surprise = 1.5
+	// So many of the last light and heavy blocks count. A pause in a few of them changes nothing.
+	lightKept, heavyKept = 3, 5
+	// Either time counts for at least one part in so many of a turn.
+	leastParts = 8
+)
+
+// A Gauge takes the fixed time from light blocks, and the time for work from heavy ones. It has no clock, and is not
+// safe for concurrent use. The zero value has seen no block.
+type Gauge struct {
+	// fixedTimes are what the last light blocks have shown, in seconds.
+	fixedTimes []float64
+	heavy      []block
+	// fixed is in seconds, and perByte in seconds a byte.
+	fixed, perByte float64
+	// lightAt is the height of the last light block that was planned.
+	lightAt uint64
+}
+
+type block struct{ work, seconds float64 }
+
+// Learn takes a block of a ledger with this interval, its work, and the length of its turn.
+func (g *Gauge) Learn(height uint64, interval time.Duration, work int, turn time.Duration) {
+	b := block{float64(work), turn.Seconds()}
+	full := work >= g.Room(interval)*7/8
+	surprised := b.seconds > surprise*g.aim(interval) || surprise*b.seconds < g.fixed+g.perByte*b.work
+	// The next block may have been begun.
+	if soon := height + 2; full && g.lightAt <= height && (surprised || soon%lightEvery == 0) {
+		g.lightAt = soon
+	}
+	switch usual := g.usual(interval); {
+	case b.work <= usual*2/5:
+		g.fixedTimes = keep(g.fixedTimes, b.beyond(g.perByte*b.work), lightKept)
+	case b.work >= usual*3/5:
+		g.heavy = keep(g.heavy, b, heavyKept)
+	}
+	if len(g.fixedTimes) == lightKept {
+		newest := &g.fixedTimes[len(g.fixedTimes)-1]
+		*newest = min(*newest, b.seconds)
+		g.fixed = slices.Min(g.fixedTimes)
+	}
+	if len(g.heavy) > 0 {
+		times := make([]float64, len(g.heavy))
+		for i, b := range g.heavy {
+			times[i] = b.beyond(g.fixed) / b.work
+		}
+		slices.Sort(times)
+		g.perByte = times[len(times)/2]
+	}
+}
+
+// beyond is what one of the two times leaves of a turn for the other. The first may be out of date.
+func (b block) beyond(seconds float64) float64 { return max(b.seconds-seconds, b.seconds/leastParts) }
+
+func keep[T any](last []T, next T, most int) []T {
+	return append(last[max(0, len(last)+1-most):], next)
+}
+
+// usual is the work by which a block counts as light or heavy.
+func (g *Gauge) usual(interval time.Duration) float64 {
+	return min(float64(g.Room(interval)), g.lastHeavy())
+}
+
+func (g *Gauge) lastHeavy() float64 {
+	if len(g.heavy) == 0 {
+		return Least
+	}
+	return max(Least, g.heavy[len(g.heavy)-1].work)
+}
+
+func leastAim(interval time.Duration) float64 { return max(interval+interval/4, leastTurn).Seconds() }
+
+// aim is the seconds that a full block's turn should take.
+func (g *Gauge) aim(interval time.Duration) float64 {
+	return max(leastAim(interval), turnTimes*g.fixed)
+}
+
+// Room is the work of a full block, on a ledger with this interval.
+func (g *Gauge) Room(interval time.Duration) int {
+	room := max(leastAim(interval)*firstRate, mostGrowth*g.lastHeavy())
+	if g.perByte > 0 {
+		room = min(room, (g.aim(interval)-g.fixed)/g.perByte)
+	}
+	return max(Least, int(room))
+}
+
+// RoomAt is the work that the block at a height may have.
+func (g *Gauge) RoomAt(height uint64, interval time.Duration) int {
+	if height == g.lightAt {
+		return int(g.usual(interval)) / lightParts
+	}
+	return g.Room(interval)
+}

@@ -1,0 +1,56 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/room"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// turns times a ledger's blocks, so that this node proposes none that would hold up all routes for one's burst. It is
+// for an engine whose next block waits for the last one's attestation.
+type turns struct {
+	mu    sync.Mutex
+	gauge room.Gauge
+	// ended is when the last block was attested. It is zero on any other engine.
+	ended time.Time
+}
+
+// Turned reports that a block has just been attested.
+func (h *Host) Turned(record *ledgerv1.Block) {
+	t, now := &h.turns, time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// The cut is by its proposer's clock, and a node's first block may be from before it started.
+	turn := min(now.Sub(time.UnixMicro(record.GetCutUnixUs())), now.Sub(t.ended))
+	if turn > 0 && !t.ended.IsZero() {
+		work := mempool.Work(int(record.GetSteps()), int(record.GetTransactionBytes()))
+		t.gauge.Learn(record.GetHeight(), h.interval(), work, turn)
+	}
+	t.ended = now
+}
+
+// FillBounded is Fill within the room of the block at a height. parts is zero for the whole block, or else counts
+// those that are sent ahead of its cut. Each of them may have half of the room that the last has left.
+func (h *Host) FillBounded(height uint64, parts int, take func(*txn.Tx) Fate) {
+	h.turns.mu.Lock()
+	work := h.turns.gauge.RoomAt(height, h.interval())
+	h.turns.mu.Unlock()
+	if parts > 0 {
+		work -= work >> parts
+	}
+	h.fill(work, take)
+}
+
+// room is the work of a full block, or zero if the engine does not time its turns.
+func (h *Host) room() int {
+	h.turns.mu.Lock()
+	defer h.turns.mu.Unlock()
+	if h.turns.ended.IsZero() {
+		return 0
+	}
+	return h.turns.gauge.Room(h.interval())
+}
