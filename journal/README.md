@@ -13,6 +13,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [trust-by-hand](trust-by-hand.md): roots that are set by hand, and what evidence proves.
 - [forgetting](forgetting.md): forgetting keys without running anything twice.
 - [block-space](block-space.md): who may take a block's space.
+- [bounded-blocks](bounded-blocks.md): a burst delays its own route.
 - [fan-in](fan-in.md): refusing calls to a peer that falls behind.
 - [workers](workers.md): votes, rounds and a second copy.
 - [privacy](privacy.md): encryption between ledgers.

@@ -206,3 +206,15 @@ func TestAPeerThatNeverReadsIsOwedOneClock(t *testing.T) {
 		t.Errorf("it is owed %d", owed)
 	}
 }
+
+func TestABacklogsBodiesStayForAsLongAsItWaitsInTheMempool(t *testing.T) {
+	p := newPair(t)
+	f, waiting := p.start(0).forwarder, batchOf("bank", p.gateway, 1, 1)
+	f.offer(nil, waiting, "")
+	for height := range int64(3 * keptHeights) {
+		f.advance(height+1, nil, f.seats)
+	}
+	if !f.bodies.holds(waiting) {
+		t.Error("a block that names it would wait for its proposer to send it again")
+	}
+}

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"os"
 	"slices"
 
 	"tidewater.example/ferry/internal/wire/txn"
@@ -84,17 +83,6 @@ func (plan *Plan) share() (over []turn) {
 		left -= min(sum.finishing, mostFinishing)
 	}
 	level := levelOf(wants, left)
-	if Elastic {
-		n := 0
-		for _, w := range wants {
-			if w > level {
-				n++
-			}
-		}
-		more := plan.room * n / max(1, len(wants))
-		plan.room += more
-		level = levelOf(wants, left+more)
-	}
 	isOver := func(t turn) bool {
 		claim := t.heaviest
 		if t.finishing > mostFinishing {
@@ -122,5 +110,3 @@ func levelOf(wants []int, room int) int {
 	}
 	return slices.Max(append(wants, 0))
 }
-
-var Elastic = os.Getenv("X_ELASTIC") != ""
