@@ -47,8 +47,8 @@ func (l bounded) bring(peer string, count, size int) {
 func (l bounded) submit(signer byte, kind txn.Kind, size int, peers ...string) {
 	l.t.Helper()
 	for _, peer := range peers {
-		op := txn.Op{Kind: kind, Service: "a", Peer: contract.Address{Ledger: peer, Service: "b"}, Body: make([]byte, size)}
-		if kind == txn.Send {
+		op := txn.Op{Kind: kind, Service: "a", Peer: contract.Address{Ledger: peer, Service: "b"}}
+		if op.Body = make([]byte, size); kind == txn.Send {
 			op.Key = "k"
 		} else {
 			op.Index, op.Accept = 1, true
@@ -133,7 +133,8 @@ func TestVotesAndAnAdminFindRoomWhenEveryRouteIsBehind_R9(t *testing.T) {
 		l.submit(gateway, txn.Vote, 100, "behind0")
 	}
 	l.submit(admin, txn.Send, 20_000, "behind0")
-	if had, work := l.block(""); had[queueOfSigner(gateway)] != 50 || had[queueOfSigner(admin)] != 1 || work > room*5/4 {
+	had, work := l.block("")
+	if had[queueOfSigner(gateway)] != 50 || had[queueOfSigner(admin)] != 1 || work > room*5/4 {
 		t.Errorf("a block of %d had %d of 50 votes, and %d of the admin's", work, had[queueOfSigner(gateway)],
 			had[queueOfSigner(admin)])
 	}

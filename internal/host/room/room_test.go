@@ -21,7 +21,7 @@ func (m machines) best(interval time.Duration) (turn time.Duration, rate float64
 
 type model struct {
 	Gauge
-	height uint64
+	height   uint64
 	interval time.Duration
 	random   *rand.Rand
 }
@@ -71,7 +71,8 @@ func TestAFullLedgerKeepsItsTurnShortAndItsRateHigh_R9(t *testing.T) {
 						turn, best := after.best(interval)
 						if median := turns[len(turns)/2]; median > turn*3/2 || rate < best*2/3 {
 							t.Errorf("seed %d, blocks of %v, %s after %s with %d waiting: turns of %v and %.1f MB/s, "+
-								"where %v and %.1f can be had", seed, interval, is, was, waited, median, rate, turn, best)
+								"where %v and %.1f can be had",
+								seed, interval, is, was, waited, median, rate, turn, best)
 						}
 					}
 				}
