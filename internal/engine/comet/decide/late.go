@@ -55,12 +55,14 @@ func (s Seats) QuorumHeight(of func(peer int) int64) int64 {
 // latecomers marks, by their turns, the validators that are not worth waiting for as proposers. It marks none if more
 // say that they are late than a quorum can do without.
 func (n *Node) latecomers() []bool {
-	isLate := func(p *peer) bool { return p.connected && p.Late }
-	count := n.count(isLate)
-	if n.facts.Late {
-		count += n.selves()
+	late := n.others(func(p *peer) bool { return p.connected && p.Late })
+	if own, seated := n.turnOf[n.self]; seated {
+		late[own] = n.facts.Late
 	}
-	return n.others(func(p *peer) bool { return isLate(p) && count <= quorum.Faulty(len(n.turns)) })
+	if marked(late) > quorum.Faulty(len(late)) {
+		clear(late)
+	}
+	return late
 }
 
 // noteRun takes the time that the last block took to run. One pause of the process is not to pass for a slow node.

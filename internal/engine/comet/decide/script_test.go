@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -128,6 +129,7 @@ func (s *script) tell(w words) {
 		s.tell(words{"ballot", "1"})
 		s.tell(words{"hear", "bcd", "0"})
 		s.node.cfg.Saves = int(w.named("saves"))
+		s.node.cfg.Interval = cmp.Or(time.Duration(w.named("interval"))*ms, time.Second)
 		s.node.startedAt = origin.Add(-time.Hour)
 		s.tell(append(words{"ballot"}, w[1:]...))
 		s.tell(words{"hear", "bcd", fmt.Sprint(w.number(1) - 1), "signing"})

@@ -293,8 +293,10 @@ func (s *standing) others(test func(*peer) bool) []bool {
 	return passed
 }
 
-func (s *standing) count(test func(*peer) bool) (count int) {
-	for _, passed := range s.others(test) {
+func (s *standing) count(test func(*peer) bool) int { return marked(s.others(test)) }
+
+func marked(turns []bool) (count int) {
+	for _, passed := range turns {
 		if passed {
 			count++
 		}
