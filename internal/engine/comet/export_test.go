@@ -44,7 +44,8 @@ func (p *Packet) Kind() string {
 	case len(p.Raw) == 0:
 		return "ping"
 	case p.Lane == 1:
-		return strings.Fields("forward received missed again fetch body forward clock lag ping")[p.Raw[0]-1]
+		names := strings.Fields("forward received missed again fetch body forward clock lag ping copying following")
+		return names[p.Raw[0]-1]
 	case p.Raw[0] != voteMessage:
 		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo")
 		return names[p.Raw[0]-1]
