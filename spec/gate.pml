@@ -9,6 +9,12 @@
  * gate, and signs. Pruning raises the gates' floors, and then deletes the copies that a checkpoint stands for. A
  * recovery stops the generation, lists the gates, stops each, and reads. It refuses if two blocks tie for a height.
  *
+ * The second block is large, so a copy of it is a shard: a head under the copy's name, and a piece that is named by its
+ * content. A piece that lands first shows nothing until its head has, so only the other order is here. Two finished
+ * shards give the block, and the faulty seat's may be false. One sound seat's store may be lost as well, or be a
+ * replica. So a recovery that sees a head and cannot join the block refuses, unless three seats whose gates it has
+ * stopped have no finished shard.
+ *
  * mutant OVERWRITES: a copy is written even if its name is taken.
  * mutant GATE_FIRST: the gate is read before the copy has landed.
  * mutant NO_FLOOR: pruning deletes without raising the floors.
@@ -18,6 +24,11 @@
  * mutant REOPENS: opening a gate erases its stop.
  * mutant READS_FIRST: a recovery goes by what it read before its stops.
  * mutant TAKES_EITHER: it takes one of two blocks that tie.
+ * mutant HEAD_ALONE: the gate is read once the head has landed.
+ * mutant THIN_SHARDS: it takes three shards to give a block.
+ * mutant UNCHECKED: a recovery joins shards without comparing their hashes with the head's.
+ * mutant FEW_ARE_NONE: it takes too few shards for a block that was never attested, whichever stores it has read.
+ * mutant NEVER_PASSES_OVER: claims that no recovery ends before a finished shard, and so shows that one can.
  * mutant NEVER_RECOVERS: claims that no recovery keeps two attested blocks, and so shows that one can.
  */
 #define SEATS 3
@@ -29,6 +40,8 @@ byte copies[SEATS * HEIGHTS], checkpoint;
 byte opened = 1, stopped, floored;
 bool generationStopped;
 #define copy(seat, h) copies[(seat) * HEIGHTS + (h)]
+byte pieces;
+#define piece(site, seat) bit(((site) - 1) * SEATS + (seat))
 
 /* The signers of a site's block. Two sound ones and the faulty one attest it, and who they were is then forgotten. */
 #define ATTESTED 7
@@ -67,6 +80,9 @@ inline sign() {
   check()
 }
 
+#define putHead d_step { isFree -> copy(seat, h) = site }
+#define putPiece pieces = pieces | piece(site, seat)
+
 /* A validator that is refused takes no more steps. */
 proctype validator(byte site; byte seat) {
   byte h;
@@ -78,14 +94,17 @@ proctype validator(byte site; byte seat) {
   :: d_step { seat > 0 -> open() }; !generationStopped
 #endif
   fi;
-  do
 #ifdef GATE_FIRST
-  :: h < HEIGHTS && isLet; d_step { isFree -> copy(seat, h) = site; sign() }; d_step { attested(site, h) -> h++ }
+  isLet; d_step { isFree -> copy(seat, h) = site; sign() };
 #else
-  :: d_step { h < HEIGHTS && isFree -> copy(seat, h) = site }; d_step { isLet -> sign() };
-     d_step { attested(site, h) -> h++ }
+  putHead; d_step { isLet -> sign() };
 #endif
-  od
+  d_step { attested(site, h) -> h++ };
+#ifdef HEAD_ALONE
+  putHead; d_step { isLet -> sign() }; putPiece
+#else
+  putHead; putPiece; d_step { isLet -> sign() }
+#endif
 }
 
 /* A floor is raised by compare-and-swap, and never on a gate that is stopped. */
@@ -104,35 +123,76 @@ proctype pruner() {
   d_step { copy(0, 0) = 0; copy(1, 0) = 0; copy(2, 0) = 0; listed = 0 }
 }
 
-#define mayBeAttested(site) ((copy(0, h) == site) + (copy(1, h) == site) + (copy(2, h) == site) + (lie == site) >= 2)
+#define mayBeAttested(site) ((copy(0, 0) == site) + (copy(1, 0) == site) + (copy(2, 0) == site) + (lie == site) >= 2)
+
+#define isFinished(site, seat) (seat != lost && copy(seat, 1) == site && (pieces & piece(site, seat)) != 0)
+#define shards(site) (isFinished(site, 0) + isFinished(site, 1) + isFinished(site, 2))
+#ifdef THIN_SHARDS
+#define joins(site) (shards(site) + (lie == site) >= 3)
+#else
+#define joins(site) (shards(site) + (lie == site) >= 2)
+#endif
+#define isVouched(site) (shards(site) + (lie == site || lie == FALSE_SHARD) >= 2)
+#define hasHead (0 != lost && copy(0, 1) || 1 != lost && copy(1, 1) || 2 != lost && copy(2, 1))
+#define withoutShard (SEATS - (lost < SEATS) - shards(1) - shards(2) + (lie == 0))
+#define FALSE_SHARD 3
+
+inline readWhole() {
+  if :: lie = 0 :: lie = 1 :: lie = 2 fi;
+  if
+  :: checkpoint -> kept[0] = checkpoint
+  :: else ->
+     if
+#ifndef TAKES_EITHER
+     :: mayBeAttested(1) && mayBeAttested(2) -> lie = 0; goto refuse
+     :: mayBeAttested(1) && !mayBeAttested(2) -> kept[0] = 1
+#else
+     :: mayBeAttested(1) -> kept[0] = 1
+#endif
+     :: !mayBeAttested(1) && mayBeAttested(2) -> kept[0] = 2
+     :: else
+     fi
+  fi;
+  lie = 0
+}
+
+inline readShards() {
+  if :: lie = 0 :: lie = 1 :: lie = 2 :: lie = FALSE_SHARD fi;
+  if :: lost = 0 :: lost = 1 :: lost = SEATS fi;
+  if
+  :: joins(1) && joins(2) -> refused = true
+  :: joins(1) && !joins(2) -> kept[1] = 1
+  :: !joins(1) && joins(2) -> kept[1] = 2
+#ifdef UNCHECKED
+  :: isVouched(1) && lie == FALSE_SHARD -> kept[1] = FALSE_SHARD
+#endif
+  :: else ->
+     /* With no more than the faulty seat against it, a recovery has no need to refuse an attested block. */
+     assert(lost < SEATS || !attested(1, 1) && !attested(2, 1));
+#ifndef FEW_ARE_NONE
+     refused = hasHead && withoutShard < 3;
+#endif
+#ifdef NEVER_PASSES_OVER
+     assert(refused || shards(1) == 0);
+#endif
+  fi;
+  lie = 0; lost = 0
+}
 
 inline read() {
-  do
-  :: atomic {
-       h < HEIGHTS ->
-       if :: lie = 0 :: lie = 1 :: lie = 2 fi;
-       if
-       :: h == 0 && checkpoint -> kept[h] = checkpoint
-       :: else ->
-          if
-#ifndef TAKES_EITHER
-          :: mayBeAttested(1) && mayBeAttested(2) -> goto refuse
-          :: mayBeAttested(1) && !mayBeAttested(2) -> kept[h] = 1
-#else
-          :: mayBeAttested(1) -> kept[h] = 1
-#endif
-          :: !mayBeAttested(1) && mayBeAttested(2) -> kept[h] = 2
-          :: else
-          fi
-       fi;
-       lie = 0; h++
-     }
-  :: h == HEIGHTS -> break
-  od
+  atomic { readWhole() };
+  atomic {
+    readShards();
+    if
+    :: refused -> goto refuse
+    :: else
+    fi
+  }
 }
 
 proctype recovery() {
-  byte listed, h, lie;
+  byte listed, lie, lost;
+  bool refused;
 #ifdef READS_FIRST
   read();
 #endif

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -196,7 +197,8 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fence.IsFenced()
+	noted.Decided, noted.Transactions = n.encodeDecided(block.height())
+	noted.Fenced, noted.Sharded = n.chain.fence.IsFenced(), n.chain.rules >= registry.GuardedRules
 	noted.IsDecided = n.isDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {

@@ -14,18 +14,22 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// encodeDecided returns a block's decision and then its transactions, each after its length. It returns nil if the node
-// has not run that block itself.
-func (n *node) encodeDecided(height int64) (pieces [][]byte) {
+// encodeDecided returns a block's decision and its transactions, each after its length. It returns nil if the node has
+// not run that block itself.
+func (n *node) encodeDecided(height int64) (decided, transactions [][]byte) {
 	decision := n.disk.recent.decision(height)
 	if decision == nil {
-		return nil
+		return nil, nil
 	}
-	decided := n.disk.recent.content(height, decision.id)
-	if decided == nil {
-		return nil
+	run := n.disk.recent.content(height, decision.id)
+	if run == nil {
+		return nil, nil
 	}
-	for _, piece := range append([][]byte{decision.encode()}, decided.bodies...) {
+	return withLengths(decision.encode()), withLengths(run.bodies...)
+}
+
+func withLengths(texts ...[]byte) (pieces [][]byte) {
+	for _, piece := range texts {
 		pieces = append(pieces, codec.AppendUints(nil, uint64(len(piece))), piece)
 	}
 	return pieces

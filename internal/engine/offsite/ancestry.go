@@ -52,7 +52,7 @@ func (r *Reader) descend(height uint64, commitment route.Hash, visit func(proved
 func (d *descent) find(height uint64, failure *error, fits func(*ledgerv1.Block) bool) *ledgerv1.Block {
 	listed, err := d.copied.at(d.top - height)
 	note(failure, err)
-	for c := range d.readable(listed, failure) {
+	for c := range wholly(d.readable(listed, failure), failure) {
 		if fits(c.record) {
 			return c.record
 		}

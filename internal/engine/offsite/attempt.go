@@ -156,10 +156,23 @@ func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool,
 	if err != nil || len(chunks) < len(c.keys) {
 		return false, err
 	}
-	lacking, err := c.lacking(ctx, height+1, upTo, func(o archive.Object) bool {
-		return hasWrites(o) && !k.owners.isForeign(o)
-	})
+	lacking, err := c.lacking(ctx, height+1, upTo, k.giveWrites)
 	return lacking == nil, err
+}
+
+// giveWrites reports whether the names of a block's copies promise its writes. A fenced copy may be a shard, and too
+// few of those are here if the validators were moving.
+func (k *Keeper) giveWrites(copies []archive.Object) bool {
+	tags, needed := map[string]bool{}, 1
+	if seat := k.fence.seat.Load(); seat != nil {
+		_, needed = seated(seat.Root, nil)
+	}
+	for _, o := range copies {
+		if hasWrites(o) && !k.owners.isForeign(o) {
+			tags[tagIn(o)] = true
+		}
+	}
+	return len(tags) >= needed
 }
 
 // findRival looks for a later generation, as a rehearsal by 0.7.0 may leave. Every reader would then refuse.

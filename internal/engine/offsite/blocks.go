@@ -13,6 +13,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/erasure"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
@@ -31,6 +32,8 @@ const (
 	decidedField protowire.Number = 1000
 	// abridgedField is for FenceRules and later. It quotes the payloads in the copy's writes and then its record.
 	abridgedField protowire.Number = 1001
+	// layoutField follows decidedField in the head of a shard, which has no transactions.
+	layoutField protowire.Number = 1002
 )
 
 func hasWrites(o archive.Object) bool { return !strings.HasSuffix(o.Name, recordSuffix) }
@@ -41,19 +44,21 @@ type Block struct {
 	Record *ledgerv1.Block
 	// Writes are nil if the archive has them or a later checkpoint, and lacks only the attested record.
 	Writes [][]byte
-	// Decided, if set, is what Site.Rerun takes.
-	Decided [][]byte
+	// Decided, if set, is what Site.Rerun takes once the Transactions follow it.
+	Decided, Transactions [][]byte
 	// IsDecided, if set, reports whether another copy's Decided is of the same block.
 	IsDecided func(untrusted []byte) bool
 	// Fenced says that the validator signs it only with its gate's leave.
 	Fenced bool
+	// Sharded says that a fenced copy may be a shard, which no release before GuardedRules can read.
+	Sharded bool
 }
 
 func (b Block) isCopiedIn(c *blockCopy) bool {
 	return c.commitment == event.CommitmentOf(b.Record) || b.IsDecided != nil && b.IsDecided(c.decided())
 }
 
-func (b Block) size() int { return proto.Size(b.Record) + sizeOf(b.Writes) + sizeOf(b.Decided) }
+func (b Block) size() int { return proto.Size(b.Record) + sizeOf(b.Writes) }
 
 func sizeOf(pieces [][]byte) (size int) {
 	for _, piece := range pieces {
@@ -69,37 +74,49 @@ func (f folder) blockName(tag string, height uint64) string {
 }
 
 func (f folder) putBlock(ctx context.Context, key crypto.Signer, b Block) error {
-	name, content, err := f.encodeBlock(ctx, key, b)
+	name, content, err := f.encodeBlock(ctx, key, b, nil)
 	if err != nil {
 		return err
 	}
 	return f.Put(ctx, name, content...)
 }
 
-// encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes.
-func (f folder) encodeBlock(ctx context.Context, key crypto.Signer, b Block) (name string, _ [][]byte, _ error) {
+// encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes. Given a shard, it
+// gives the head, which has the first piece in place of the writes.
+func (f folder) encodeBlock(
+	ctx context.Context, key crypto.Signer, b Block, own *shard,
+) (name string, _ [][]byte, _ error) {
+	if own != nil {
+		b.Record, b.Writes = own.record, own.pieces[:1]
+	}
 	record, err := proto.Marshal(b.Record)
 	if err != nil {
 		return "", nil, err
 	}
-	field, decided := decidedField, b.Decided
-	if decided != nil && b.Fenced {
-		field, decided = abridgedField, store.Abridge(decided, append(slices.Clip(b.Writes), record))
-	}
-	if decided != nil {
-		tag := protowire.AppendTag(nil, field, protowire.BytesType)
-		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
+	var added [][]byte
+	switch decided := slices.Concat(b.Decided, b.Transactions); {
+	case own != nil:
+		added = slices.Concat(field(decidedField, b.Decided), field(layoutField, [][]byte{own.layout.Append(nil)}))
+	case decided != nil && b.Fenced:
+		added = field(abridgedField, store.Abridge(decided, append(slices.Clip(b.Writes), record)))
+	case decided != nil:
+		added = field(decidedField, decided)
 	}
 	head, err := f.vouch(ctx, key, blockDomain, event.CommitmentOf(b.Record))
 	if err != nil {
 		return "", nil, err
 	}
-	head = codec.AppendUints(head, uint64(len(record)+sizeOf(decided)))
-	content := slices.Concat([][]byte{head, record}, decided, b.Writes)
+	head = codec.AppendUints(head, uint64(len(record)+sizeOf(added)))
+	content := slices.Concat([][]byte{head, record}, added, b.Writes)
 	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
 	}
 	return name, content, nil
+}
+
+func field(number protowire.Number, content [][]byte) [][]byte {
+	tag := protowire.AppendTag(nil, number, protowire.BytesType)
+	return append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(content)))}, content...)
 }
 
 // A blockCopy is signed by its voucher's key, which may be anybody's.
@@ -110,19 +127,41 @@ type blockCopy struct {
 	commitment route.Hash
 	// encoded is the record as it is stored.
 	encoded, writes []byte
+	// layout is nil unless this is the head of a shard. Its record then lacks most events, and its writes are a piece.
+	layout *erasure.Layout
+	// joined is set on the heads that a Reader has listed.
+	joined func() (*blockCopy, error)
+}
+
+// whole returns the copy with all its events and writes.
+func (c *blockCopy) whole() (*blockCopy, error) {
+	if c.layout == nil {
+		return c, nil
+	}
+	return c.joined()
+}
+
+// added returns a field that follows the record, or nil.
+func (c *blockCopy) added(wanted protowire.Number) (untrusted []byte) {
+	for rest := c.record.ProtoReflect().GetUnknown(); len(rest) > 0; {
+		number, kind, size := protowire.ConsumeField(rest) // The record has been parsed.
+		if number == wanted && kind == protowire.BytesType {
+			_, _, tagBytes := protowire.ConsumeTag(rest)
+			untrusted, _ = protowire.ConsumeBytes(rest[tagBytes:])
+			break
+		}
+		rest = rest[size:]
+	}
+	return untrusted
 }
 
 // decided returns nil if the copy has no Block.Decided.
 func (c *blockCopy) decided() (untrusted []byte) {
-	unknown := c.record.ProtoReflect().GetUnknown()
-	field, kind, size := protowire.ConsumeTag(unknown)
-	if kind != protowire.BytesType || field != decidedField && field != abridgedField {
-		return nil
+	if abridged := c.added(abridgedField); abridged != nil {
+		untrusted, _ = store.Unabridge(abridged, slices.Concat(c.writes, c.encoded)) // A malformed one is none.
+		return untrusted
 	}
-	if untrusted, _ = protowire.ConsumeBytes(unknown[size:]); field == abridgedField {
-		untrusted, _ = store.Unabridge(untrusted, slices.Concat(c.writes, c.encoded)) // A malformed one is none.
-	}
-	return untrusted
+	return c.added(decidedField)
 }
 
 // attestation returns the one that a copy has, which may be empty, and the height that it should be of.
@@ -162,6 +201,12 @@ func (f folder) decodeBlock(o archive.Object, height uint64, content []byte) (*b
 		!f.isSigned(c.voucher, blockDomain, c.commitment) {
 		return nil, notOurs(o.Name)
 	}
+	if encoded := c.added(layoutField); encoded != nil {
+		layout, isSound := erasure.ReadLayout(encoded)
+		if c.layout = &layout; !isSound {
+			return nil, notOurs(o.Name)
+		}
+	}
 	return c, nil
 }
 
@@ -169,9 +214,9 @@ func notOurs(name string) error {
 	return fmt.Errorf("the archive's object %s is not signed as this ledger's, so %w", name, archive.ErrDamaged)
 }
 
-// lacking returns the heights in a range of which the folder has no copy that counts.
+// lacking returns the heights in a range whose copies in the folder do not suffice.
 func (f folder) lacking(
-	ctx context.Context, first, last uint64, counts func(archive.Object) bool,
+	ctx context.Context, first, last uint64, suffice func([]archive.Object) bool,
 ) (heights []uint64, err error) {
 	var listed map[uint64][]archive.Object
 	for height := first; height <= last; height++ {
@@ -180,7 +225,7 @@ func (f folder) lacking(
 				return nil, err
 			}
 		}
-		if !slices.ContainsFunc(listed[height], counts) {
+		if !suffice(listed[height]) {
 			heights = append(heights, height)
 		}
 	}

@@ -23,7 +23,7 @@ func TestAFencedCopyHasEachPayloadOnceAndAnyCopyReadsBackWhole(t *testing.T) {
 	}
 	for fenced, times := range map[bool]int{false: 2, true: 1} {
 		block.Fenced = fenced
-		name, pieces, err := h.encodeBlock(context.Background(), h.keys[0], block)
+		name, pieces, err := h.encodeBlock(context.Background(), h.keys[0], block, nil)
 		h.must(err)
 		content := slices.Concat(pieces...)
 		if bytes.Count(content, call) != times || bytes.Count(content, result) != times {

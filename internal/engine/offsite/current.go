@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/storage/archive"
@@ -57,7 +58,9 @@ func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 		return errNewPlace
 	}
 	first := max(height, 2) - 1
-	lacking, err := k.everywhere().lacking(ctx, first, height, hasWrites)
+	lacking, err := k.everywhere().lacking(ctx, first, height, func(copies []archive.Object) bool {
+		return slices.ContainsFunc(copies, hasWrites)
+	})
 	if uint64(len(lacking)) > height-first {
 		return fmt.Errorf("it has no copy of block %d", first)
 	}
@@ -109,11 +112,11 @@ func (f folder) checkUnattested(ctx context.Context, root route.TrustRoot, heigh
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	validators := quorum.Validators(root.Data)
-	size, answers := len(validators), make(chan error, len(validators))
+	answers := make(chan error, len(validators))
 	for _, key := range validators {
 		go func() { answers <- f.checkUncopied(ctx, publicTag(key), height) }()
 	}
-	wanted := size - quorum.Threshold(size) + quorum.Faulty(size) + 1
+	wanted := refuting(root)
 	for range validators {
 		if err := <-answers; err != nil {
 			failures = errors.Join(failures, err)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/ferry/internal/network/identity"
@@ -114,13 +115,13 @@ func (k *Keeper) probe(ctx context.Context) error {
 
 // putFenced returns nil if the validator may sign the block. The gate is read only once the copy has landed, so a stop
 // that it lacks was written after that copy, and whoever wrote it will read the block.
-func (k *Keeper) putFenced(ctx context.Context, key crypto.Signer, b Block) error {
-	height := b.Record.GetHeight()
+func (k *Keeper) putFenced(ctx context.Context, seat Seat, b Block) error {
+	key, height := seat.Key, b.Record.GetHeight()
 	raise(&k.fence.begun, height)
 	if err := k.enter(ctx, key); err != nil {
 		return err
 	}
-	unwritten := k.createBlock(ctx, key, b)
+	unwritten := k.createBlock(ctx, seat, b)
 	if unwritten == nil {
 		raise(&k.fence.claimed, height)
 	} else if !errors.Is(unwritten, archive.ErrTaken) {
@@ -170,13 +171,22 @@ func (k *Keeper) finishDeparture(ctx context.Context) {
 
 // createBlock writes over nothing but a copy of the same block. Its note may lack the attestation of the one before,
 // and a node that had the wrong program has left another result.
-func (f folder) createBlock(ctx context.Context, key crypto.Signer, b Block) error {
-	name, content, err := f.encodeBlock(ctx, key, b)
+func (f folder) createBlock(ctx context.Context, seat Seat, b Block) error {
+	own, err := seat.shardOf(b)
 	if err != nil {
 		return err
 	}
-	taken := f.Create(ctx, name, content...)
-	if !errors.Is(taken, archive.ErrTaken) {
+	var pieces errgroup.Group
+	if own != nil && len(own.pieces) > 1 {
+		pieces.Go(func() error { return f.putPieces(ctx, seat, own) })
+	}
+	name, content, taken := f.encodeBlock(ctx, seat.Key, b, own)
+	if taken == nil {
+		taken = f.Create(ctx, name, content...)
+	}
+	if err := pieces.Wait(); err != nil {
+		return err
+	} else if !errors.Is(taken, archive.ErrTaken) {
 		return taken
 	}
 	there, err := f.getBlock(ctx, archive.Object{Name: name}, b.Record.GetHeight())

@@ -224,7 +224,7 @@ func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {
 		}
 	}
 	if b.Fenced {
-		return k.putFenced(ctx, seat.Key, b)
+		return k.putFenced(ctx, seat, b)
 	}
 	return k.putBlock(ctx, seat.Key, b)
 }

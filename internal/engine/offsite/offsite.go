@@ -6,6 +6,7 @@
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
+//	gGENERATION/bFOLDER/pHEIGHT.N.ID.TAG   a further piece of a validator's copy, if that is a shard
 //	fOWNER.GENERATION/vVALIDATOR           one validator's gate, which has its floor, and any stop or move
 //	fOWNER.GENERATION/stop                 a recovery's announcement of the generation, or its stop of all of it
 //	fOWNER.end                             a settlement's word that no generation is to follow
@@ -17,7 +18,7 @@
 //   - A block counts only on its attestation, or as the last one on as many signatures. Its writes and events must
 //     match its state statement. A last one with fewer signatures is run again from its decision, or is a doubt.
 //   - With off-site blocks, a validator has written its copy before it signs. So an attested block has a copy from over
-//     a third of the validators, whatever the faulty ones did.
+//     a third of the validators, whatever the faulty ones did. So many shards give a large block back.
 //   - A fenced validator writes over no other block, and reads its gate between its copy and its signature. So a Reader
 //     that is made after a Stop sees every block that is ever attested. Floors rise before copies are deleted.
 //   - A node writes and deletes only in its own store. If the ledger has several, each has the checkpoints' chunks, and

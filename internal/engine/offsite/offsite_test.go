@@ -38,6 +38,8 @@ type history struct {
 	stating []byte
 	// afterMs is added to each new block's time.
 	afterMs int64
+	// logs are each new block's.
+	logs []byte
 }
 
 func (h *history) must(err error) {
@@ -59,9 +61,11 @@ func newHistory(t *testing.T) *history {
 	return h.rival()
 }
 
-func newValidators() (keys []ed25519.PrivateKey, _ route.TrustRoot) {
+func newValidators() ([]ed25519.PrivateKey, route.TrustRoot) { return newSeats(4) }
+
+func newSeats(count int) (keys []ed25519.PrivateKey, _ route.TrustRoot) {
 	var public []ed25519.PublicKey
-	for range 4 {
+	for range count {
 		keys = append(keys, identity.NewKey())
 		public = append(public, keys[len(keys)-1].Public().(ed25519.PublicKey))
 	}
@@ -81,10 +85,18 @@ func (h *history) rival() *history {
 
 // add makes a block that sets the state's one key, and has so many validators copy it before it is attested.
 func (h *history) add(value string, copies int) {
+	h.addCopied(value, func(b Block) {
+		for _, key := range h.keys[:copies] {
+			h.must(h.putBlock(h.Context(), key, b))
+		}
+	})
+}
+
+func (h *history) addCopied(value string, copyIt func(Block)) {
 	draft := h.blocks.Begin()
 	draft.Set([]byte("key"), []byte(value))
 	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: h.generation.VouchedMs + int64(draft.Height())<<12}
-	record.TimeUnixMs += h.afterMs
+	record.TimeUnixMs, record.Logs = record.TimeUnixMs+h.afterMs, h.logs
 	var previous route.Hash
 	if h.last != nil {
 		previous = event.CommitmentOf(h.last)
@@ -99,9 +111,7 @@ func (h *history) add(value string, copies int) {
 		catchup.StateStatement("test", "port", record.GetHeight(), draft.Digest(),
 			event.Report(previous, record), route.Seed{}))
 	record.Attestation = catchup.Note(h.root, h.last)
-	for _, key := range h.keys[:copies] {
-		h.must(h.putBlock(h.Context(), key, Block{Record: record, Writes: draft.Writes()}))
-	}
+	copyIt(Block{Record: record, Writes: draft.Writes()})
 	draft.Seal()
 	h.must(h.blocks.Commit(record))
 	header := quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: event.CommitmentOf(record)}

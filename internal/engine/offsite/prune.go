@@ -36,7 +36,13 @@ func (k *Keeper) prune(ctx context.Context, kept uint64) error {
 		return err
 	}
 	return p.below(k.name("b"), end/folderBlocks+1, func(number uint64, _ archive.Object) error {
-		return p.removeBelow(k.blocksPrefix(number), end, p.owns)
+		if err := p.removeBelow(k.blocksPrefix(number), end, p.owns); err != nil {
+			return err
+		}
+		// A piece opens only by its head, so it cannot show whose it is.
+		return p.removeBelow(k.piecesPrefix(number), end, func(o archive.Object) (bool, error) {
+			return p.ours[tagIn(o)], nil
+		})
 	})
 }
 

@@ -94,12 +94,19 @@ func (r *Reader) list(height uint64) (copies []lazyCopy, _ error) {
 			return nil, err
 		}
 		for _, o := range listed[height] {
-			read := func() (*blockCopy, error) { return f.getBlockOfAnySize(r.ctx, o, height) }
-			copies = append(copies, lazyCopy{o, sync.OnceValues(read)})
+			copies = append(copies, lazyCopy{o, sync.OnceValues(func() (*blockCopy, error) {
+				c, err := f.getBlockOfAnySize(r.ctx, o, height)
+				if err == nil && c.layout != nil {
+					c.joined = sync.OnceValues(func() (*blockCopy, error) { return r.join(f, c, copies) })
+				}
+				return c, err
+			})})
 		}
 	}
 	if len(copies) > 0 {
-		_, _ = copies[0].read() // The first is enough, unless it is damaged.
+		if first, err := copies[0].read(); err == nil { // The first is enough, unless it is damaged.
+			_, _ = first.whole()
+		}
 	}
 	return copies, nil
 }
@@ -132,6 +139,18 @@ func (r *Reader) readable(listed []lazyCopy, failure *error) iter.Seq[*blockCopy
 				archive.IsLoss(err) && r.owners.isForeign(lazy.Object)
 			if !isNoCopy {
 				note(failure, err)
+			}
+		}
+	}
+}
+
+// wholly yields each of some copies with all its events and writes. It leaves in failure why it cannot for another.
+func wholly(copies iter.Seq[*blockCopy], failure *error) iter.Seq[*blockCopy] {
+	return func(yield func(*blockCopy) bool) {
+		for c := range copies {
+			whole, err := c.whole()
+			if note(failure, err); err == nil && !yield(whole) {
+				return
 			}
 		}
 	}
@@ -171,7 +190,7 @@ func (r *Reader) Records(height uint64) iter.Seq2[*ledgerv1.Block, error] {
 	return func(yield func(*ledgerv1.Block, error) bool) {
 		var failure error
 		with := func(attestation []byte) bool {
-			for c := range r.copies(height, &failure) {
+			for c := range wholly(r.copies(height, &failure), &failure) {
 				record := catchup.Alias(c.record)
 				if record.Attestation = attestation; !yield(record, nil) {
 					return false

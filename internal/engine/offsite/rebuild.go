@@ -40,6 +40,8 @@ type Rebuilt struct {
 	Current bool
 	// Doubt, if set, says why the ledger may have attested later blocks.
 	Doubt error
+	// Abandoned is zero, or the block after the last or after the one at which the Reader joins a generation.
+	Abandoned Abandoned
 	// commitment is the last block's, and root attests the next.
 	commitment route.Hash
 	root       route.TrustRoot
@@ -63,6 +65,8 @@ type rebuilding struct {
 	proved *catchup.Ancestry
 	// unproved is set if a validator has signed the next block, and nothing proves it.
 	unproved error
+	// hasNextHead says that a seat has begun a shard of that block, which is then unproved or abandoned.
+	hasNextHead bool
 }
 
 // Signed reports whether the machine knows by itself that a block is the ledger's, as from a watermark. One validator's
@@ -185,7 +189,12 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 		return done, cmp.Or(damage, fmt.Errorf("block %d is not in the archive: %w", done.Height+1, archive.ErrMissing))
 	}
 	if !b.isAtJoin() {
-		done.Doubt, err = b.doubt(damage)
+		if done.Abandoned, err = b.judgeShards(); err == nil {
+			done.Doubt, err = b.doubt(damage)
+		}
+	}
+	if err == nil && done.Abandoned.Height == 0 && !r.joined.IsZero() {
+		done.Abandoned, err = r.abandonedAtJoin()
 	}
 	return done, err
 }
@@ -226,8 +235,16 @@ func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error)
 			return false, nil
 		}
 	}
+	var unjoined error
 	for c := range b.copies(height, damage) {
 		if f := b.lineage[0]; c.commitment != commitment || f.generation.Check(f.Network, f.Ledger, c.record) != nil {
+			continue
+		}
+		c, err := c.whole()
+		if isSilence(err) {
+			return false, err
+		} else if err != nil {
+			unjoined, b.hasNextHead = err, true
 			continue
 		}
 		record := catchup.Alias(c.record)
@@ -244,7 +261,10 @@ func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error)
 		}
 		*damage = fmt.Errorf("the archive's object %s: %w, so %w", c.name, err, archive.ErrDamaged)
 	}
-	*damage = cmp.Or(*damage, fmt.Errorf("block %d was attested, and of its copy %w", height, archive.ErrMissing))
+	if attestation != nil || unjoined == nil { // Otherwise it is for judgeShards.
+		*damage = cmp.Or(*damage, unjoined,
+			fmt.Errorf("block %d was attested, and of its copy %w", height, archive.ErrMissing))
+	}
 	return false, nil
 }
 
@@ -265,7 +285,7 @@ func (b *rebuilding) vouchedLast(height uint64, signed Signed, damage *error) (_
 		}
 	}
 	for c := range b.copies(height, damage) {
-		if signers[c.commitment] == nil {
+		if signers[c.commitment] == nil || c.layout != nil {
 			continue
 		}
 		err := b.rerun(c)
@@ -301,6 +321,9 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	end, err := b.walk(b.lineage[0]).end(height)
 	if err != nil {
 		return nil, err
+	}
+	if b.hasNextHead && end.last.Height == height+1 && end.attested.Height <= height {
+		end.last.Height = height // Heads prove that the block was run, and not that it was copied.
 	}
 	if damage == nil && end.last.Height > height {
 		damage = fmt.Errorf("it has objects of block %d, and too few copies of block %d", end.last.Height, height+1)

@@ -46,7 +46,12 @@ func (k *Keeper) oweRecent(last uint64) {
 // oweLacking notes the blocks up to a height that have no copy.
 func (k *Keeper) oweLacking(ctx context.Context, last uint64) error {
 	first := max(k.arrears.checked, k.config.Archived()) + 1
-	lacking, err := k.lacking(ctx, first, last, func(o archive.Object) bool { return !k.owners.isForeign(o) })
+	lacking, err := k.lacking(ctx, first, last, func(copies []archive.Object) bool {
+		// With a store for each node, every one that lacks its own shard owes the record.
+		return k.giveWrites(copies) || slices.ContainsFunc(copies, func(o archive.Object) bool {
+			return !k.owners.isForeign(o) && (!hasWrites(o) || k.Archive().IsSpread())
+		})
+	})
 	if err != nil {
 		return err
 	}

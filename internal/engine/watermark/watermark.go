@@ -174,6 +174,16 @@ func (f *File) write(mark Mark, sync bool) error {
 	return err
 }
 
+// Retract goes back to the Previous mark, and has synced when it returns. It is only for a block that is proved never
+// to be attested. The caller has lowered the traces first.
+func (f *File) Retract() error {
+	if _, err := f.file.WriteAt(f.previous.encode(), int64(f.slot*slotBytes)); err != nil {
+		return err
+	}
+	f.mark = f.previous
+	return f.file.SyncData()
+}
+
 // Close releases the file.
 func (f *File) Close() error {
 	if f.file == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -174,17 +175,22 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	done.Height = tip.Height
 	var remembered error
 	var nodes []comet.Stopped
+	retracted := map[*process]*watermark.File{}
 	for _, p := range local {
 		signed, err := openWatermark(p)
 		if err != nil {
 			return nil, err
 		}
 		defer signed.Close()
-		if err := checkNotPast(p, signed.Mark().Height, tip, slices.Contains(takers, p)); err != nil {
+		mark := signed.Mark()
+		if end.abandoned.Excuse(mark.Height, mark.Digest) {
+			mark, retracted[p] = signed.Previous(), signed
+		}
+		if err := checkNotPast(p, mark.Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
 		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, end.givenUp))
-		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
+		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: mark})
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
@@ -239,6 +245,11 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := forgetTraced(local, end.givenUp); err != nil {
 		return nil, err
 	}
+	for p, signed := range retracted {
+		if err := retract(p, signed); err != nil {
+			return nil, fmt.Errorf("take a block that was never attested out of the watermark of %s: %w", p.Name, err)
+		}
+	}
 	// The source may be a node's own data, whose last block must be run in the generation that decided it.
 	for _, node := range nodes {
 		if isSameDir(node.Config.DataDir, from) {
@@ -271,9 +282,11 @@ type staged struct {
 	// archived says that it was rebuilt from the archive, and doubt is as rebuild gives it.
 	archived bool
 	doubt    error
-	// givenUp is zero, or the next block if the archive shows that it was begun and the operator accepts its loss.
+	// givenUp is zero, or the next block if it was begun, and is abandoned or the operator accepts its loss.
 	givenUp uint64
-	release func()
+	// abandoned is zero in a rehearsal, which stops no validator.
+	abandoned offsite.Abandoned
+	release   func()
 }
 
 func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, err error) {
@@ -305,6 +318,10 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 	}
 	if s.End, s.doubt = r.end, r.rebuilt.Doubt; source.AcceptLoss && r.rebuilt.IsNextUnproved() {
 		s.givenUp = s.Height + 1
+	} else if abandoned := r.rebuilt.Abandoned; len(abandoned.Signable) > 0 && !reader.isRehearsal() {
+		if s.abandoned = abandoned; abandoned.Height > s.Height {
+			s.givenUp = abandoned.Height
+		}
 	}
 	return s, err
 }

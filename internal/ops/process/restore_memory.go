@@ -55,6 +55,14 @@ func forgetTraced(local []*process, givenUp uint64) (err error) {
 	return err
 }
 
+// retract has a node forget that it signed its last block.
+func retract(p *process, signed *watermark.File) error {
+	if err := forgetTraced([]*process{p}, signed.Previous().Height+1); err != nil {
+		return err
+	}
+	return signed.Retract()
+}
+
 // tracedBy returns the last block that the machine remembers a node signing.
 func tracedBy(p *process, signed *watermark.File) (last uint64, _ error) {
 	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers, nil)
