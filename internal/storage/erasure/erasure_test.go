@@ -73,7 +73,8 @@ func TestTheCodeNeverChanges(t *testing.T) {
 func TestAMalformedLayoutIsRefused(t *testing.T) {
 	for name, c := range map[string]struct{ holders, needed, size, sums uint64 }{
 		"none needed": {4, 0, 9, 4}, "all needed": {4, 4, 9, 4}, "no text": {4, 2, 0, 0}, "a sum short": {4, 2, 9, 3},
-		"a stripe short": {4, 2, 3 << 20, 4}, "too many holders": {257, 2, 9, 257}, "a size that wraps": {4, 2, 1 << 63, 4},
+		"a stripe short": {4, 2, 3 << 20, 4}, "too many holders": {257, 2, 9, 257},
+		"a size that wraps": {4, 2, 1 << 63, 4},
 	} {
 		encoded := append(codec.AppendUints(nil, c.holders, c.needed, c.size), make([]byte, c.sums*sha256.Size)...)
 		if _, isSound := erasure.ReadLayout(encoded); isSound {
