@@ -70,7 +70,7 @@ func TestOnlyAHandlersOwnTimeIsLoggedAsLong(t *testing.T) {
 		h, run := watched(t)
 		var log bytes.Buffer
 		h.logger = slog.New(slog.NewTextHandler(&log, nil))
-		synctest.Test(t, func(t *testing.T) {
+		synctest.Test(t, func(*testing.T) {
 			h.Attempting(new(Attempt))
 			run("one", func() {
 				if !own {
