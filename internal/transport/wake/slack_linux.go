@@ -18,12 +18,23 @@ const (
 	// The runtime rounds its wait for a timer down to a millisecond, and then wakes to wait one more. With loneSlack
 	// the first wait lasts as long as both. A thread among several cannot have that, as KeepTime explains.
 	loneSlack = time.Millisecond
+	// keepEvery spaces out the system calls of KeepTime, which would otherwise be a quarter of a process's.
+	keepEvery = 25 * time.Millisecond
 )
 
-var slackened, alone atomic.Bool
+var (
+	slackened, alone atomic.Bool
+	// keepAt is the age of the process from which KeepTime next does anything.
+	keepAt atomic.Int64
+	born   = time.Now()
+)
 
 // SetAlone says whether the process runs its goroutines on one thread.
-func SetAlone(is bool) { alone.Store(is) }
+func SetAlone(is bool) {
+	if alone.Swap(is) != is {
+		keepAt.Store(0)
+	}
+}
 
 // SlowMonitor stretches the naps of the runtime's monitor. No thread can be named without a privilege, so it gives
 // all of them the slack, and the others drop it in KeepTime. Go cannot reach them all in a binary that uses cgo,
@@ -38,14 +49,26 @@ func SlowChildrensMonitors() { setSlack(monitorSlack) }
 
 // KeepTime takes the slack from the calling thread. There it would make timers late, and leave a goroutine that
 // has just been woken waiting for a thread that naps before it takes another's work. The monitor runs no goroutine,
-// and starts threads that inherit its slack, so this is for a path that all others take often. It costs 0.1 µs.
+// and starts threads that inherit its slack, so this is for a path that all others take often.
+//
+// Go does not say which thread is calling. So one caller in each keepEvery is looked at, and whenever its slack was
+// wrong, so is the next.
 func KeepTime() {
-	switch {
-	case !slackened.Load():
-	case alone.Load():
-		setSlack(loneSlack)
-	default:
-		setSlack(usualSlack)
+	if !slackened.Load() {
+		return
+	}
+	age := time.Since(born)
+	if int64(age) < keepAt.Load() {
+		return
+	}
+	want := usualSlack
+	if alone.Load() {
+		want = loneSlack
+	}
+	if has, _, _ := syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK, 0, 0); has == uintptr(want) {
+		keepAt.Store(int64(age + keepEvery))
+	} else {
+		setSlack(want)
 	}
 }
 
