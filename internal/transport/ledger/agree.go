@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -87,6 +88,7 @@ func hear[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]Ans
 	ask := func(node int) {
 		h.waiting[node] = true
 		asking.Go(func() {
+			wake.Deepen()
 			c.meet(ctx, node)
 			answer, err := q.ask(ctx, node)
 			testimonies <- testimony[Answer]{node, answer, err}

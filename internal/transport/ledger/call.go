@@ -71,6 +71,7 @@ func callWithin[Request proto.Message, Response any](ctx context.Context, c *Cli
 			waiting++
 			timer.Reset(patience)
 			go func() {
+				wake.Deepen()
 				link, size := c.nodes[index].link.Mux, proto.Size(request)
 				if delay := c.stay.Load().uploadDelay(index, size, link.Trip()); delay > 0 {
 					wake.Sleep(ctx, delay)

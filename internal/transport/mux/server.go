@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // requestWait is the silence after which a request is given up.
@@ -74,6 +76,7 @@ func (server *Server) admit(running int, procedure string) (Admission, error) {
 }
 
 func (server *Server) handle(s *stream, procedure string) {
+	wake.Deepen()
 	var err error = connect.NewError(connect.CodeInternal, "the handler failed")
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/socket"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -159,6 +160,7 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	var handlers sync.RWMutex // held for reading by each running handler
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			wake.Deepen()
 			if !handlers.TryRLock() {
 				http.Error(w, "shutting down", http.StatusServiceUnavailable)
 				return
