@@ -67,9 +67,8 @@ type shares struct {
 	// queries has one for each of its queries at the ledger, and inboxReads for each read that its workers need.
 	queries, inboxReads chan struct{}
 	lookups             sharedLookups
-	// These are its parts of the gateway's memory. Each has a line, with a value while a request looks for room there.
+	// These are its parts of the gateway's memory.
 	memory, blockMemory quota.Holdings
-	roomLine, blockLine chan struct{}
 	decoding            *semaphore.Weighted
 }
 
@@ -77,7 +76,7 @@ func newShares() *shares {
 	turns := func(count int) chan struct{} { return make(chan struct{}, count) }
 	return &shares{
 		historyReads: turns(maxHistoryReads), reads: turns(maxTokenReads), archiveReads: turns(maxTokenArchiveReads),
-		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2), roomLine: turns(1), blockLine: turns(1),
+		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2),
 		lookups: sharedLookups{slots: turns(lookupReads)}, decoding: semaphore.NewWeighted(maxDecodingBytes),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -52,7 +53,7 @@ func (s *shares) memoryFor(procedure string) *quota.Holdings {
 func (g *gateway) withMemory(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		wire := wireOf(ctx)
-		s := &chargedStream{ServerStream: stream, holder: &quota.Holder{
+		s := &chargedStream{ServerStream: stream, gate: content.GateOf(ctx), holder: &quota.Holder{
 			Memory: &g.memory, Token: grantOf(ctx).memoryFor(spec.Procedure), Connection: wire.connection,
 			Streaming: spec.StreamType&connect.StreamTypeServer != 0,
 			Cut:       func() { _ = wire.SetWriteDeadline(time.Unix(1, 0)) },
@@ -77,11 +78,13 @@ func onlyAsks(spec connect.Spec) bool {
 
 type chargedStream struct {
 	connect.ServerStream
+	gate   *content.Gate
 	holder *quota.Holder
 }
 
 func (s *chargedStream) Send(message any) error {
-	size := proto.Size(message.(proto.Message))
+	size, sent := s.gate.Size(message.(proto.Message))
+	defer sent()
 	if foundRoomBefore(message) && !isSmall(messageCopies*size) {
 		defer s.holder.Force(messageCopies * size)()
 	} else if release, err := hold(s.holder, nil, messageCopies*size); err == nil {
@@ -119,10 +122,7 @@ func hold(h *quota.Holder, thing any, bytes int) (release func(), _ error) {
 
 // awaitRoom lets a token's waiting requests on one by one, so that they do not all come for the same room.
 func awaitRoom(ctx context.Context) error {
-	line, retry := grantOf(ctx).roomLine, wake.Backoff{First: firstRetry, Most: lastRetry}
-	if own := grantOf(ctx); holderOf(ctx).Token == &own.blockMemory {
-		line = own.blockLine
-	}
+	line, retry := holderOf(ctx).Token.Line(), wake.Backoff{First: firstRetry, Most: lastRetry}
 	for retry.Wait(ctx) && awaitTurn(ctx, line) {
 		found := holderOf(ctx).HasRoom()
 		wake.Sleep(ctx, time.Millisecond)

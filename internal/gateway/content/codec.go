@@ -47,9 +47,19 @@ const binaryDepth = envelopeDepth + 3*maxJSONDepth
 
 type binaryCodec struct{ *rpc.BinaryCodec }
 
+// forSized encodes a message that has just been measured.
+var forSized = connectproto.BinaryCodec{MarshalOptions: proto.MarshalOptions{UseCachedSize: true}}
+
+func (c binaryCodec) MarshalWrite(ctx context.Context, to io.Writer, message any) error {
+	if message == GateOf(ctx).sized {
+		return forSized.MarshalWrite(ctx, to, message)
+	}
+	return c.BinaryCodec.MarshalWrite(ctx, to, message)
+}
+
 func (c binaryCodec) UnmarshalRead(ctx context.Context, from io.Reader, message any) error {
 	return rpc.Decoder(func(encoded []byte, message proto.Message) error {
-		parts, err := countParts(encoded, message.ProtoReflect().Descriptor(), binaryDepth)
+		parts, err := countParts(encoded, shapeOf(message.ProtoReflect().Descriptor()), binaryDepth)
 		if err == nil {
 			err = pass(ctx, len(encoded), parts)
 		}

@@ -29,6 +29,15 @@ type Holdings struct {
 	byConnection map[string]*tally
 	// sending has the requests that hold something and are waiting for their app, and when each will have stalled.
 	sending map[*Holder]time.Time
+
+	line     chan struct{}
+	lineMade sync.Once
+}
+
+// Line has a value while one of the token's requests looks for room.
+func (h *Holdings) Line() chan struct{} {
+	h.lineMade.Do(func() { h.line = make(chan struct{}, 1) })
+	return h.line
 }
 
 // A tally counts a thing once, however many hold it.
