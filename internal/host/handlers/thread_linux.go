@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // thread is one of this process's threads.
@@ -17,9 +19,7 @@ func thisThread() thread { return thread(unix.Gettid()) }
 func (t thread) cpuTime() time.Duration {
 	// This is the clock that pthread_getcpuclockid gives.
 	const perThreadSchedulerClock = 6
-	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^t<<3|perThreadSchedulerClock), &used) // a thread that runs a handler exists
-	return time.Duration(used.Nano())
+	return wake.ReadClock(int32(^t<<3 | perThreadSchedulerClock))
 }
 
 // interruptions counts the times that the calling thread has had its core taken away.
