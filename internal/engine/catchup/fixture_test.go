@@ -53,6 +53,8 @@ type chain struct {
 	idle uint64
 	// flavour tells a forged chain's writes from the true one's, after block forkAfter.
 	flavour, forkAfter uint64
+	// modern says that no block has the digest of rules 2.
+	modern bool
 	// load, if set, adds to each block.
 	load func(kv.Store, *ledgerv1.Block)
 }
@@ -247,7 +249,7 @@ func (m *member) commit() *ledgerv1.Block {
 	if draft.Height() > m.chain.unchained {
 		// Blocks take turns, so that every test meets both kinds of digest.
 		writes := draft.Digest()
-		if draft.Height()%2 == 1 {
+		if draft.Height()%2 == 1 && !m.chain.modern {
 			writes = draft.SortedDigest()
 		}
 		record.Statements = append(record.Statements,

@@ -41,6 +41,9 @@ func (n *Node) Level(ctx context.Context, atLeast uint64) error {
 	if parted {
 		return foreignError(n.store.Attested())
 	}
+	if err == nil {
+		n.removeSpool() // A copy may have been begun, and not been needed after all.
+	}
 	return err
 }
 

@@ -24,7 +24,12 @@ const (
 	// complaintInterval spaces the log lines of a node that cannot catch up.
 	complaintInterval = 10 * time.Second
 
-	// pinLife is how long a peer's pin lasts after it last asked for it, and so the longest cut that a copy outlasts.
+	// A copy of the state that has lost its pins goes on by the writes since, up to writesPerChunk times the bytes that
+	// it has, and until their last values take maxAmendmentBytes of memory.
+	writesPerChunk    = 4
+	maxAmendmentBytes = 256 << 20
+
+	// pinLife is how long a peer's pin lasts after it last asked for it.
 	pinLife    = 2 * time.Minute
 	pinRenewal = 7500 * time.Millisecond
 )

@@ -30,8 +30,10 @@ func (s *session) copyState(ctx context.Context) error {
 	if height <= s.store.Height() {
 		return fmt.Errorf("too few nodes have a block after %d", s.store.Height())
 	}
-	if begun := s.spooledHeight(); begun > s.store.Height() && !s.pinIsLost(ctx, begun) {
-		height = begun
+	kept := s.openSpool()
+	defer kept.close()
+	if kept.height > s.store.Height() && !s.pinIsLost(ctx, kept.height) {
+		height = kept.height
 	}
 	unpin, err := s.pin(ctx, height)
 	defer unpin()
@@ -39,13 +41,11 @@ func (s *session) copyState(ctx context.Context) error {
 		return fmt.Errorf("pin block %d: %w", height, err)
 	}
 	s.config.Logger.Info("copying the state from the other nodes", "from", s.store.Height(), "to", height)
-	size, err := s.importState(ctx, height)
-	if err == nil || ctx.Err() == nil {
-		s.removeSpool()
-	}
+	size, err := s.importState(ctx, height, kept)
 	if err != nil {
 		return fmt.Errorf("copy the state of block %d: %w", height, err)
 	}
+	kept.remove()
 	s.config.Logger.Info("copied the state", "height", height, "bytes", size, "took", time.Since(started))
 	return s.whilePinned(ctx, height, func() error {
 		// Time has passed, and the peers have moved on.
@@ -120,9 +120,12 @@ func (s *session) pin(ctx context.Context, height uint64) (unpin func(), err err
 	}, err
 }
 
-func (s *session) importState(ctx context.Context, height uint64) (size int, err error) {
+func (s *session) importState(ctx context.Context, height uint64, kept *spool) (size int, err error) {
 	record, err := s.agreedBlock(ctx, height)
 	if err != nil {
+		return 0, err
+	}
+	if err := s.resume(ctx, kept, record); err != nil {
 		return 0, err
 	}
 	if err := s.noteSeam(); err != nil {
@@ -133,21 +136,25 @@ func (s *session) importState(ctx context.Context, height uint64) (size int, err
 		return 0, err
 	}
 	defer state.Abandon()
-	spool := s.openSpool(height, event.CommitmentOf(record))
-	defer spool.close()
-	var from []byte
-	for chunk := spool.next(); chunk != nil; chunk = spool.next() {
-		if err := cmp.Or(ctx.Err(), state.Add(chunk.GetChunk())); err != nil {
-			return 0, err
+	state.Amend(&kept.amendments)
+	add := func(chunk []byte) error {
+		err := state.Add(chunk)
+		if err != nil {
+			kept.remove()
 		}
-		if from = chunk.GetNext(); len(from) == 0 {
-			return 0, state.Install()
-		}
+		return cmp.Or(err, ctx.Err())
 	}
-	size, err = s.copyChunks(ctx, height, from, func(chunk *catchupv1.ReadStateResponse) error {
-		spool.add(chunk)
-		return state.Add(chunk.GetChunk())
-	})
+	if err := kept.eachChunk(add); err != nil {
+		return 0, err
+	}
+	if !kept.whole {
+		commitment := event.CommitmentOf(record)
+		size, err = s.copyChunks(ctx, height, kept.next, func(response *catchupv1.ReadStateResponse) error {
+			chunk, next := response.GetChunk(), response.GetNext()
+			kept.add(entry{height: height, commitment: commitment, isChunk: true, next: next, data: chunk})
+			return add(chunk)
+		})
+	}
 	if err != nil {
 		return 0, err
 	}

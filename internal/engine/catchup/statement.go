@@ -30,10 +30,8 @@ func Seeded(record *ledgerv1.Block, seed route.Seed) bool {
 	if !chained(record) {
 		return true
 	}
-	statement := lastStatement(record)
-	value := statement[len(statement)-stateValueBytes:]
-	salt := seed.Conceal(route.Hash(value[route.SaltBytes:]))
-	return bytes.HasPrefix(value, salt[:route.SaltBytes])
+	statement, salt := lastStatement(record), seed.Conceal(writesDigest(record))
+	return bytes.HasPrefix(statement[len(statement)-stateValueBytes:], salt[:route.SaltBytes])
 }
 
 // states reports whether a block's state statement is that of its events and of a draft's writes. Each kind of digest
@@ -43,6 +41,12 @@ func states(previous route.Hash, record *ledgerv1.Block, draft *store.Draft) boo
 	rest, reported := bytes.CutSuffix(lastStatement(record), report[:])
 	wrote := func(digest route.Hash) bool { return bytes.HasSuffix(rest, digest[:]) }
 	return reported && (wrote(draft.Digest()) || wrote(draft.SortedDigest()))
+}
+
+// writesDigest needs a block that is chained.
+func writesDigest(record *ledgerv1.Block) route.Hash {
+	statement := lastStatement(record)
+	return route.Hash(statement[len(statement)-2*sha256.Size:])
 }
 
 // stateDigests is how a block's state statement ends.

@@ -18,6 +18,9 @@ type Import struct {
 	mark   mark
 	staged *staged
 	last   []byte
+	// later are the amendments to the keys after last.
+	later []write
+	ended endedGroup
 }
 
 // BeginImport takes the attested record of the block whose state is to come, which is not the first.
@@ -42,6 +45,10 @@ func (s *Store) BeginImport(record *ledgerv1.Block) (*Import, error) {
 	return &Import{store: s, mark: m, staged: s.tables.stage()}, nil
 }
 
+// Amend comes before the first chunk. The amendments must end with the import's block, and the chunks may then be from
+// the state before any of their blocks.
+func (i *Import) Amend(a *Amendments) { i.later = a.sorted() }
+
 // Add takes the next chunk of an Export.
 func (i *Import) Add(chunk []byte) error {
 	for len(chunk) > 0 {
@@ -49,7 +56,13 @@ func (i *Import) Add(chunk []byte) error {
 		if !ok || value == nil || !fits(key, value) || i.last != nil && bytes.Compare(key, i.last) <= 0 {
 			return errors.New("a chunk of state is malformed or out of order")
 		}
-		i.staged.add(key, value)
+		for len(i.later) > 0 && bytes.Compare(i.later[0].key, key) < 0 {
+			i.put(i.later[0])
+			i.later = i.later[1:]
+		}
+		if len(i.later) == 0 || !bytes.Equal(i.later[0].key, key) {
+			i.put(write{key, value})
+		}
 		i.last, chunk = key, rest
 	}
 	if i.staged.err != nil {
@@ -58,9 +71,18 @@ func (i *Import) Add(chunk []byte) error {
 	return nil
 }
 
+func (i *Import) put(w write) {
+	if !i.ended.takes(w.key, w.value) && w.value != nil {
+		i.staged.add(w.key, w.value)
+	}
+}
+
 // Install makes the imported state the store's, durably and all at once.
 func (i *Import) Install() error {
 	s, height := i.store, i.mark.height
+	for _, w := range i.later {
+		i.put(w)
+	}
 	err := i.staged.apply(i.mark)
 	if err == nil {
 		err = s.finishInstall(i.mark)

@@ -117,14 +117,4 @@ func (l *blockLog) find(height uint64) (file vfs.File, first, last uint64, err e
 }
 
 // Apply makes the writes of a Change, which may come from anyone, and keeps their memory.
-func (d *Draft) Apply(writes []byte) error {
-	for len(writes) > 0 {
-		key, value, rest, ok := cutWrite(writes)
-		if !ok || !fits(key, value) {
-			return errors.New("its writes are malformed")
-		}
-		d.write(key, value)
-		writes = rest
-	}
-	return nil
-}
+func (d *Draft) Apply(writes []byte) error { return eachWrite(writes, d.write) }
