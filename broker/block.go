@@ -55,6 +55,8 @@ type Env struct {
 	Orders []byte
 	// PassedOver names the peers whose deliveries the proposer has seen wait for room (R8). Any names are safe.
 	PassedOver []string
+	// Unheard comes from the proposer too.
+	Unheard Unheard
 	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
 	Allow func(Work) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
@@ -170,6 +172,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
+	block.readUnheard()
 	block.agenda = block.readAgenda()
 	block.retries.lead = block.retriesLead()
 	block.appointmentTurns = (env.Steps + appointmentParts - 1) / appointmentParts

@@ -16,23 +16,24 @@ import (
 type insistence struct {
 	// balked says that the run has had a refusal which one that insists would not.
 	balked bool
+	// metUnheard says that it has had a call refused for a peer that is unheard. Nothing can insist on that.
+	metUnheard bool
 	// insistsFor is set in the second run, and is the pair whose handler that is.
 	insistsFor *pair
 }
 
 // runOwed is run for such a handler of a pair.
 func (h *handlerContext) runOwed(p *pair, handler func() error) *failure {
-	failed := h.run(handler)
-	if failed == nil || !h.balked {
-		return failed
+	failed, diskLow := h.run(handler), h.block.env.Proposal.DiskLow
+	if failed != nil && h.balked && !diskLow {
+		h.begin()
+		h.insistsFor = cmp.Or(p.early, p)
+		failed = h.run(handler)
 	}
-	if h.block.env.Proposal.DiskLow { // It can insist once there is room, so this failure is not its last word.
+	if failed != nil && (h.balked && diskLow || h.metUnheard) { // That will pass, so this is not its last word.
 		failed.notReady = true
-		return failed
 	}
-	h.begin()
-	h.insistsFor = cmp.Or(p.early, p)
-	return h.run(handler)
+	return failed
 }
 
 // balks reports whether a call is to be refused for a state that will pass.

@@ -169,6 +169,9 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	case routes.frozen != "" && h.balks():
 		return contract.Call{},
 			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
+	case b.env.Unheard.Has(op.Peer.Ledger):
+		h.metUnheard = true
+		return contract.Call{}, refuseForUnheard(op.Peer.Ledger)
 	}
 	attachments := op.Attachments.At(0)
 	if refusal := b.refuseAttaching(op.Service, routes, attachments); refusal.Code.Refusal() {
@@ -329,6 +332,8 @@ func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
 		return event.Result{Code: event.Forgotten}
 	case known.barred:
 		return event.Result{Code: event.Done}
+	case b.env.Unheard.MayHaveKey(op.Key):
+		return refuseForUnheard(b.env.Unheard.Peers[0])
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
 	bar := b.barOf(op, id)
@@ -347,6 +352,8 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 	switch {
 	case known.forgotten:
 		return event.Result{Code: event.Forgotten}
+	case !known.saved() && !known.barred && b.env.Unheard.MayHaveKey(op.Key):
+		return refuseForUnheard(b.env.Unheard.Peers[0])
 	case !known.saved():
 		return refuse(event.NotFound, "the key has no saved call")
 	case b.cancelPending(b.pairOf(&known), known.index):

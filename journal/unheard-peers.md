@@ -22,10 +22,28 @@ Sixty members of one validator each ran on four cores, with one MinIO. All were 
 A look-up by key names no peer. The first design denied no key while any peer was unheard. But the PostgreSQL connector finds its place by keys that have no call, so one member that is down would have stopped every pair of that database.
 Keys therefore wait for a minute, which covers a slow peer and not one that is away. That, and handlers' own calls, are a known issue, and nothing can mend the first without letting one member hold up the others.
 
+## The second design
+
+A tester then paused a gateway from the snapshot until after the boot. It had seen no later block, asked nothing, and gave an executed call's index again. Handlers never passed a gateway at all. So the choice above was wrong, and so was the claim about keys.
+
+| Option | Why, or why not |
+|---|---|
+| A gateway asks whenever it finds its nodes again | It races with its own batches, and misses handlers. |
+| A node refuses such a batch | A session's batches are in order, so one call would hold up all that gateway's others. |
+| **The proposer names its unheard peers, and the block refuses** | Chosen, under rules 8. A faulty proposer can refuse calls in its own turns, as it could already by claiming a full disk. What is new is that a handler hears *not ready* too. |
+| Validators vote only for a block that names all whom they doubt | Three that each doubt another peer would halt the ledger. So a faulty proposer can still give an index again, if there has been such a snapshot too. |
+| The state keeps the list | One faulty proposer's name would then stay until others had cleared it. |
+
+Keys now wait for as long as any peer is unheard. The connector's place is found by keys that never have a call, so those are exempt, and its database goes on. A key that is dated over a minute after the start is exempt too, since no lost block could have taken it. That rests on the clock, but it only opens what used to be open to every key.
+Gateways keep their own refusals, which are all that rules 7 have.
+
+`TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn` and the tests in `broker/unheard_test.go` show it. The tester's script gave index 2 twice before, and is refused now.
+
 ## The cost
 
 - After a cold start, a call to a peer that is down is refused, where it used to be saved and wait. `ferry proceed` ends that.
-- While any peer is down, look-ups of unknown keys, withdrawals and cancellations fail for the first minute. A PostgreSQL connector starts that much later.
+- While any peer is unheard, an app cannot look up or withdraw an unknown key of its own, until `ferry proceed`. For the first minute no withdrawal or cancellation passes, so a PostgreSQL connector starts that much later.
+- A `Callback` that returns the error of a call to such a peer holds up its pair's outcomes. A node that alone cannot reach a peer refuses calls to it in its turns.
 - A ledger whose peers are all down waits for one.
 
 Three tests booted a ledger while its only peer was down, and two then saved a call to that peer, which is exactly what must no longer happen. Each now has a third member. The ledger must still boot with no command while one is down, and must carry a call to the other meanwhile.

@@ -29,3 +29,13 @@ func callbacksThatInsist(w *world) {
 	s.rounds(3)
 	s.is([]int{len(s.a.Outcomes()), s.ran(s.all[2], "Execute")}, "[4 2]")
 }
+
+// A block saves no call to a peer that its proposer has not heard, and withdraws no key.
+func unheardPeers(w *world) {
+	s := w.stage("abc", clerk()).acquainted()
+	s.a.Env.Unheard.Peers = []string{"b"}
+	lost := txn.Op{Kind: txn.Withdraw, Service: "app", Key: "lost"}
+	s.do(s.a, s.call("b/app", ""), s.call("c/app", ""), lost)
+	s.rounds(3)
+	s.is([]int{s.ran(s.b, "Execute"), s.ran(s.all[2], "Execute")}, "[0 1]")
+}

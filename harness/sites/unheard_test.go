@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -66,6 +67,36 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 	w.Eventually("call port/echo bank/echo --key second --wait 1s", stillUnheard)
 	w.Start()
 	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
+}
+
+// B1: such a gateway may have been paused since a snapshot, and then has seen no block that the nodes have lost.
+func TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn(t *testing.T) {
+	w, _ := startWithTwoPeers(t)
+	w.Stop("bank.node0")
+	nodes := slices.DeleteFunc(w.portProcesses(), func(p netfile.Process) bool { return p.Name == "port.gateway0" })
+	w.kill(nodes)
+	for _, p := range nodes {
+		w.forget(p)
+	}
+	w.Start(portNodes...)
+	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
+	w.Eventually("call port/echo bank/echo --key second --detach --wait 3s", stillUnheard)
+	w.Eventually("withdraw port/echo unknown --wait 3s", stillUnheard)
+	w.Start()
+	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
+	w.Succeeds("withdraw port/echo unknown", "withdrawn")
+}
+
+// E5: it may be another bucket than the ledger's own, however few blocks that has.
+func TestAnEmptyBucketIsNoWitnessOfAYoungLedgersColdStart(t *testing.T) {
+	w, bucketDir := startWithTwoPeers(t)
+	w.Succeeds("call port/echo mint/echo --key second", "executed")
+	w.cutPower()
+	for _, path := range objects(bucketDir, "port*") {
+		w.Must(os.RemoveAll(path))
+	}
+	w.startPort()
+	w.Until("a node waits for the archive", func() bool { return w.hasLogged("has no checkpoint", portNodes...) })
 }
 
 // E5: a node that waits copies its own last block, so copies alone do not show that a bucket has been the ledger's.

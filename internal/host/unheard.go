@@ -7,11 +7,12 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 )
 
-// keysInDoubtFor is how long a node says of no key that it has no call, while a peer is unheard. A key names no peer,
-// so a longer wait would let one member that is down hold up the apps and connectors of every pair.
-const keysInDoubtFor = time.Minute
+// gatewaysDoubtKeysFor is how long they withdraw and cancel nothing while a peer is unheard. They cannot tell which
+// keys have calls, so it must end.
+const gatewaysDoubtKeysFor = time.Minute
 
 // unheard has the peers that may have seen calls which the node's data lacks. It is safe for concurrent use.
 type unheard struct {
@@ -22,7 +23,7 @@ type unheard struct {
 }
 
 // SetUnheard names the peers that have yet to say that they have seen no later block than the node started with.
-// Gateways then take no call to those, and the node denies none.
+// The node's blocks then save no call to those, and it denies none that they may have.
 func (h *Host) SetUnheard(peers []string) {
 	u := &h.unheard
 	u.mu.Lock()
@@ -39,20 +40,35 @@ func (h *Host) SetUnheard(peers []string) {
 	u.peers = peers
 }
 
-// in leaves out the peers that are gone. keys says that any key's call may be with one of the rest.
-func (u *unheard) in(isGone func(peer string) bool) (peers []string, keys bool) {
+// Unheard gives the Env.Unheard of the next block.
+func (h *Host) Unheard() broker.Unheard {
+	return h.unheard.but(func(peer string) (gone bool) {
+		_ = h.readStored(func(view *broker.View) { gone = view.Gone(peer) }) // A node with no state has no peers.
+		return gone
+	})
+}
+
+// but leaves out the peers that are gone. The time is by the clock as it is now, which may have been corrected.
+func (u *unheard) but(isGone func(peer string) bool) broker.Unheard {
 	u.mu.Lock()
-	defer u.mu.Unlock()
-	peers = slices.DeleteFunc(slices.Clone(u.peers), isGone)
-	return peers, len(peers) > 0 && time.Since(u.since) < keysInDoubtFor
+	peers, since := slices.Clone(u.peers), u.since
+	u.mu.Unlock()
+	return broker.Unheard{
+		Peers: slices.DeleteFunc(peers, isGone), SinceMs: time.Now().Add(-time.Since(since)).UnixMilli(),
+	}
+}
+
+// forGateways gives the fields of Info by which they refuse what a block under rules 7 would take.
+func (u *unheard) forGateways(isGone func(peer string) bool) (peers []string, keys bool) {
+	now := u.but(isGone)
+	return now.Peers, len(now.Peers) > 0 && time.Since(time.UnixMilli(now.SinceMs)) < gatewaysDoubtKeysFor
 }
 
 // mayHave reports whether an unheard peer may have a call that the state lacks.
 func (u *unheard) mayHave(isGone func(peer string) bool, call *ledgerv1.CallRef) bool {
-	peers, keys := u.in(isGone)
 	if call.GetPair() == nil {
-		return keys
+		return u.but(isGone).MayHaveKey(call.GetKey())
 	}
 	peer, _, _ := strings.Cut(call.GetPair().GetTo(), "/")
-	return slices.Contains(peers, peer)
+	return u.but(isGone).Has(peer)
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -9,31 +8,30 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestANodeDeniesNoCallThatAnUnheardPeerMayHave(t *testing.T) {
-	var wrong error
 	synctest.Test(t, func(t *testing.T) {
 		h, noneGone := &Host{config: Config{Logger: slog.New(slog.DiscardHandler)}}, func(string) bool { return false }
-		byKey := &ledgerv1.CallRef{Service: "pay", Key: "order-1"}
 		mayHave := func(to string) bool {
 			return h.unheard.mayHave(noneGone, &ledgerv1.CallRef{Pair: &ferryv1.Pair{To: to}, Index: 1})
 		}
 		h.SetUnheard([]string{"bank"})
-		if !h.unheard.mayHave(noneGone, byKey) {
-			t.Error("a key is denied at once")
-		}
+		latestLost := txn.NewDatedKey(time.Now().Add(time.Minute))
 		time.Sleep(time.Hour)
 		if !mayHave("bank/pay") || mayHave("mint/pay") {
 			t.Errorf("it doubts the peer's pair: %v, and another's: %v", mayHave("bank/pay"), mayHave("mint/pay"))
 		}
-		if !h.unheard.mayHave(noneGone, byKey) {
-			wrong = errors.New("a key is denied while its call's peer may be away")
+		for key, want := range map[string]bool{
+			"order-1": true, latestLost: true, txn.NewDatedKey(time.Now()): false, txn.FenceKeyPrefix + "7": false,
+		} {
+			if got := h.unheard.mayHave(noneGone, &ledgerv1.CallRef{Service: "pay", Key: key}); got != want {
+				t.Errorf("it doubts the key %s: %v", key, got)
+			}
 		}
-		if h.SetUnheard(nil); mayHave("bank/pay") {
+		if h.SetUnheard(nil); mayHave("bank/pay") || h.unheard.mayHave(noneGone, &ledgerv1.CallRef{Key: "order-1"}) {
 			t.Error("it doubts a peer that has answered")
 		}
 	})
-	openbug.Shows(t, "A snapshot that takes the bucket back too denies a call whose peer stays away", wrong)
 }

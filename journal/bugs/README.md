@@ -534,6 +534,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
+- [paused-gateway-gives-an-index-again](paused-gateway-gives-an-index-again.md): After a snapshot, a paused gateway or a handler gave an index again.
 - [paused-gateway-ignores-the-doubt](paused-gateway-ignores-the-doubt.md): A gateway that was paused across a boot calls an unheard peer.
 - [paused-gateway-obeys-a-revoked-token](paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.

@@ -14,14 +14,14 @@ const (
 	fieldRules = 5
 	// These bound the encoding of a manifest's riders, when it is packed and when it has fields.
 	maxPackedBytes, maxFieldBytes = 64 << 10, 192 << 10
-	// maxPassedOver peers fit beside the other fields.
-	maxPassedOver = 512
+	// maxNamed peers fit in each list of them, beside the other fields.
+	maxNamed = 512
 	// passedPlace comes before the time that has passed. It is no limit's place, so earlier rules read no further.
 	passedPlace = math.MaxUint32 - 1
 	// passedRules is the first version of the rules that heeds that time.
 	passedRules = 7
-	// doubtPlace comes before a doubt, which is last for the same reason.
-	doubtPlace = math.MaxUint32 - 2
+	// doubtPlace comes before a doubt, and unheardPlace before the unheard peers, which follow for the same reason.
+	doubtPlace, unheardPlace = math.MaxUint32 - 2, math.MaxUint32 - 3
 )
 
 // riders are the parts of a manifest that most blocks leave empty.
@@ -38,6 +38,8 @@ type riders struct {
 	passed *time.Duration
 	// doubt is as in broker.Env, within the bounds of execution.doubt.
 	doubt broker.Doubt
+	// unheard is as in broker.Env.
+	unheard broker.Unheard
 }
 
 // encodedRiders can be read only by one who knows how many services the ledger has.
@@ -52,11 +54,7 @@ func (r riders) encode(rules uint32) encodedRiders {
 		return encodedRiders{bytes: string(r.pack())}
 	}
 	out := codec.AppendBytes(codec.AppendBytes(nil, r.orders), r.testimony)
-	passedOver := r.passedOver[:min(len(r.passedOver), maxPassedOver)]
-	out = codec.AppendUints(out, uint64(len(passedOver)))
-	for _, peer := range passedOver {
-		out = codec.AppendBytes(out, peer)
-	}
+	out = appendPeers(out, r.passedOver)
 	for place, limit := range r.limits {
 		if limit != (broker.Limit{}) {
 			out = codec.AppendUints(out, uint64(place), uint64(limit.Runs), uint64(limit.Pool), uint64(limit.Cost))
@@ -68,7 +66,27 @@ func (r riders) encode(rules uint32) encodedRiders {
 	if d := r.doubt; d != (broker.Doubt{}) && rules >= registry.GuardedRules {
 		out = codec.AppendUints(out, doubtPlace, uint64(d.Leapt), uint64(d.Unseen))
 	}
+	if u := r.unheard; len(u.Peers) > 0 && rules >= registry.GuardedRules {
+		out = appendPeers(codec.AppendUints(out, unheardPlace, uint64(u.SinceMs)), u.Peers)
+		out = codec.AppendBool(out, len(u.Peers) > maxNamed)
+	}
 	return encodedRiders{true, string(out)}
+}
+
+func appendPeers(out []byte, peers []string) []byte {
+	peers = peers[:min(len(peers), maxNamed)]
+	out = codec.AppendUints(out, uint64(len(peers)))
+	for _, peer := range peers {
+		out = codec.AppendBytes(out, peer)
+	}
+	return out
+}
+
+func readPeers(in *codec.Reader) (peers []string) {
+	for range in.UpTo(maxNamed) {
+		peers = append(peers, in.Text())
+	}
+	return peers
 }
 
 // decode accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
@@ -81,20 +99,11 @@ func (e encodedRiders) decode(services int) riders {
 		r.unpack(&in)
 		return r
 	}
-	r.orders, r.testimony = in.Bytes(), in.Bytes()
-	for range in.UpTo(maxPassedOver) {
-		r.passedOver = append(r.passedOver, in.Text())
-	}
+	r.orders, r.testimony, r.passedOver = in.Bytes(), in.Bytes(), readPeers(&in)
 	for in.Len() > 0 {
 		place := in.Uint()
-		if place == passedPlace {
-			r.passed = new(time.Duration(in.UpTo(math.MaxInt32)) * time.Millisecond)
-			if place = in.Uint(); place != doubtPlace {
-				break
-			}
-		}
-		if place == doubtPlace {
-			r.doubt.Leapt, r.doubt.Unseen = time.Duration(in.UpTo(math.MaxInt64)), time.Duration(in.UpTo(math.MaxInt64))
+		if place >= unheardPlace {
+			r.readLast(&in, place)
 			break
 		}
 		limit := broker.Limit{
@@ -107,4 +116,19 @@ func (e encodedRiders) decode(services int) riders {
 		r.limits[place] = limit
 	}
 	return r
+}
+
+// readLast reads those that follow the limits, in their order. The first one's place has been read.
+func (r *riders) readLast(in *codec.Reader, place uint64) {
+	if place == passedPlace {
+		r.passed = new(time.Duration(in.UpTo(math.MaxInt32)) * time.Millisecond)
+		place = in.Uint()
+	}
+	if place == doubtPlace {
+		r.doubt.Leapt, r.doubt.Unseen = time.Duration(in.UpTo(math.MaxInt64)), time.Duration(in.UpTo(math.MaxInt64))
+		place = in.Uint()
+	}
+	if place == unheardPlace {
+		r.unheard = broker.Unheard{SinceMs: in.Int(), Peers: readPeers(in), Others: in.Bool()}
+	}
 }

@@ -98,3 +98,20 @@ func TestR24NoProposerDoubtsMoreThanItsBlockOrDelaysTimersWhereItMayLie(t *testi
 		}
 	}
 }
+
+func TestUnheardPeersRideOnlyUnderRules8(t *testing.T) {
+	for _, count := range []int{1, maxNamed, maxNamed + 1} {
+		plain := someRiders
+		plain.passed = new(time.Second)
+		waiting := plain
+		waiting.unheard = broker.Unheard{Peers: slices.Repeat([]string{"bank"}, count), SinceMs: 7}
+		if got := waiting.encode(passedRules); got != plain.encode(passedRules) {
+			t.Errorf("under rules 7 they are %+v", got)
+		}
+		waiting.doubt.Leapt = time.Duration(count - 1)
+		got := waiting.encode(passedRules + 1).decode(2).unheard
+		if !got.Has("bank") || got.Has("mint") != (count > maxNamed) || got.SinceMs != 7 {
+			t.Errorf("%d come back as %+v", count, got)
+		}
+	}
+}

@@ -51,11 +51,17 @@ func (r *Reader) CheckUnclaimed(height uint64, in generation.Generation) error {
 }
 
 // CheckBegun fails with ErrEmpty if the site has no checkpoint. Its copies may then all be from a node that has just
-// moved there, and that is now asking what came after them.
-func (r *Reader) CheckBegun() error {
+// moved there, and that is now asking what came after them. A ledger that is young may have yet to make its first, so a
+// copy of its first block will do.
+func (r *Reader) CheckBegun(young bool) error {
 	for _, f := range r.folders {
 		if manifests, err := r.listing(f.name("c")); err != nil || len(manifests) > 0 {
 			return err
+		}
+		if young {
+			if first, _, err := r.walk(f).exhibits(1); err != nil || len(first) > 0 {
+				return err
+			}
 		}
 	}
 	return fmt.Errorf("%w that ledger %s made while it ran there", ErrEmpty, r.site.Ledger)

@@ -181,12 +181,20 @@ func (w witnesses) askArchive(ctx context.Context, tip hindsight.Tip) (untrusted
 		return untrusted, fmt.Errorf("%w: it has a copy of block %d", sighting.ErrOldData, later)
 	// A node that waits puts its own spans into an empty archive, so those cannot stand for off-site copies.
 	case errors.Is(err, offsite.ErrEmpty) &&
-		(tip.Height <= catalog.SpanBlocks || (w.forCommand() || !w.past.OffSite) && hasSpans(ctx, w.past)):
+		(tip.Height <= w.mostUnarchived() || (w.forCommand() || !w.past.OffSite) && hasSpans(ctx, w.past)):
 		return untrusted, failure
 	default:
 		// An archive that has nothing of an older ledger may be the bare mount point of the true one.
 		return untrusted, cmp.Or(failure, err)
 	}
+}
+
+// mostUnarchived is how many blocks a ledger may have of which its archive rightly has nothing.
+func (w witnesses) mostUnarchived() uint64 {
+	if w.past.OffSite {
+		return generation.MostUnattested
+	}
+	return catalog.SpanBlocks
 }
 
 // laterCopy returns a block after a height of which the archive has a copy, or zero. No span has it yet.
@@ -207,7 +215,7 @@ func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error)
 	if later == 0 && err == nil && w.forCommand() {
 		err = reader.CheckUnclaimed(height+1, w.generation)
 	} else if later == 0 && err == nil && w.past.OffSite {
-		err = reader.CheckBegun()
+		err = reader.CheckBegun(height <= catalog.SpanBlocks)
 	}
 	return later, err
 }
