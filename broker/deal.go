@@ -21,6 +21,8 @@ type deal struct {
 	// inDoubt says that it was still committing at its deadline. It then has no appointment.
 	inDoubt     bool
 	appointment slot
+	// excused are the lost legs that a leave has named. No correction of their settlements counts as their word.
+	excused route.LegSet
 }
 
 func (s *state) deal(id route.Hash) *deal {
@@ -29,14 +31,20 @@ func (s *state) deal(id route.Hash) *deal {
 		return nil
 	}
 	r := codec.NewReader(stored)
-	d := &deal{event.ReadDeal(&r), id, r.Bool(), r.Bool(), r.Bool(), slot{r.Uint(), r.Uint()}}
+	d := &deal{event.ReadDeal(&r), id, r.Bool(), r.Bool(), r.Bool(), slot{r.Uint(), r.Uint()}, 0}
+	if r.Len() > 0 {
+		d.excused = route.LegSet(r.Byte())
+	}
 	mustDecode("deal", r.Done())
 	return d
 }
 
 func (b *Block) setDeal(d *deal) {
 	out := codec.AppendBool(codec.AppendBool(codec.AppendBool(d.Append(b.value[:0]), d.committing), d.ended), d.inDoubt)
-	b.set(b.keys.plain(tagDeal, d.id[:]), codec.AppendUints(out, d.appointment.second, d.appointment.position))
+	if out = codec.AppendUints(out, d.appointment.second, d.appointment.position); d.excused != 0 {
+		out = append(out, byte(d.excused))
+	}
+	b.set(b.keys.plain(tagDeal, d.id[:]), out)
 }
 
 // legPair returns the source's end of a leg's pair.

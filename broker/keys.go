@@ -77,6 +77,7 @@ var (
 	agendaKey       = []byte("A")
 	clockKey        = []byte("C")
 	doubtKey        = []byte("?")
+	marksSinceKey   = []byte("!")
 	stallKey        = []byte("2")
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")

@@ -142,15 +142,17 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 		b.arrivals = append(b.arrivals, message)
 		b.take(p.routes, uint32(len(b.arrivals)-1))
 	}
-	if committing != nil {
+	if committing == nil && c.call.leg && b.settings.versions.Rules >= registry.GuardedRules {
+		committing = b.deal(c.deal) // The legs that remain may all have ended otherwise than this one.
+	}
+	if committing != nil && !committing.ended {
 		b.endWithoutGoneLegs(committing, outcome)
 	}
 }
 
 // isNews reports whether a settlement has a leg's attested ending, which the source has yet to take.
 func (b *Block) isNews(d *deal, p *pair, outcome *registry.Agreed) bool {
-	heard := (d.Committed | d.RolledBack).Has(d.Find(p.routes.peer.Name))
-	return outcome.Attested && !heard
+	return outcome.Attested && !(d.Committed | d.RolledBack | d.excused).Has(d.Find(p.routes.peer.Name))
 }
 
 // placeForReceipt gives a waitlisted call the place that its receipt frees.

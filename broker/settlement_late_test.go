@@ -1,7 +1,9 @@
 package broker_test
 
 import (
+	"cmp"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -171,9 +173,8 @@ func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
 	})
 }
 
-func TestR29TwoWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
-	f := dealUnder(t, broker.NewestRules, 3)
-	left := f.legs[0]
+func outliveTwoThatCommitted(f *dealing) (left *brokertest.Ledger) {
+	left = f.legs[0]
 	f.rounds(3, f.all...)
 	for _, gone := range f.legs[1:] {
 		gone.Receive(f.without(gone)...)
@@ -182,6 +183,12 @@ func TestR29TwoWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
 	f.rounds(3, f.without(left)...)
 	f.wait(2 * time.Minute)
 	f.rounds(4, f.source, left)
+	return left
+}
+
+func TestR29TwoWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 3)
+	left := outliveTwoThatCommitted(f)
 	f.equal([]string{endAt(f.source), endAt(left)}, []string{"done", ""})
 
 	// One of the two admins corrects its word.
@@ -209,7 +216,55 @@ func TestR29ThreeWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
 	f.rounds(6, f.source, left)
 	f.source.Receive(late)
 	f.rounds(3, f.source, left)
-	openbug.Shows(t, "Wrong settlements can split a deal that has lost three legs", split(f.source, left))
+	f.equal([]string{endAt(f.source), endAt(left)}, []string{"done", ""})
+	f.admin(left, signedFor(left, f.byCopy(left, late)))
+	f.rounds(4, f.source, left)
+	f.equal(endAt(left), "done")
+}
+
+// The source's settlements are corrected after the leg has had its leave, and before it hears that the leg has ended.
+func TestR29ASourceKeepsToTheLeaveThatItHasGiven(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 3)
+	left := f.legs[0]
+	f.rounds(3, f.all...)
+	for _, gone := range f.legs[1:] {
+		gone.Receive(f.without(gone)...)
+		gone.Step()
+		f.settle(left, gone.Name)
+		f.settle(f.source, gone.Name, agreed(1, 1, contract.Cancelled))
+	}
+	f.wait(2 * time.Minute)
+	left.Step()
+	f.source.Receive(left)
+	left.Receive(f.source)
+	left.Step()
+	for _, gone := range f.legs[1:] {
+		f.admin(f.source, signedFor(f.source, f.byCopy(f.source, gone)))
+	}
+	f.rounds(4, f.source, left)
+	f.equal([]string{endAt(f.legs[1]), endAt(f.source), endAt(left)}, []string{"done", "undone", "undone"})
+}
+
+func TestR29ASourceFollowsTheLastLegThoughASettlementBringsAnotherEnding(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 2)
+	left, gone := f.legs[0], f.legs[1]
+	f.rounds(3, f.all...)
+	gone.Receive(left)
+	gone.Step()
+	f.settle(left, gone.Name)
+	f.wait(2 * time.Minute)
+	f.rounds(4, f.source, left)
+	f.equal([]string{endAt(f.source), endAt(gone), endAt(left)}, []string{"", "done", "undone"})
+	f.suspendPeer(f.source, gone.Name)
+	f.admin(f.source, signedFor(f.source, f.byCopy(f.source, gone)))
+	f.rounds(2, f.source, left)
+	f.equal(endAt(f.source), "undone")
+}
+
+func TestR29TwoWrongSettlementsDoNotPartALegFromItsSourceUnderRules7(t *testing.T) {
+	f := dealUnder(t, registry.GuardedRules-1, 3)
+	openbug.Shows(t, "Under rules 7, wrong settlements can split a deal that has lost two legs",
+		split(f.source, outliveTwoThatCommitted(f)))
 }
 
 func TestR29TwoSettlementsByGuessPartNoSurvivors(t *testing.T) {
@@ -220,6 +275,63 @@ func TestR29TwoSettlementsByGuessPartNoSurvivors(t *testing.T) {
 			survivors := settleAmidLateWords(f, rand.New(rand.NewPCG(uint64(seed), 2)), 2, false)
 			f.equal(split(survivors...), nil)
 			ends[endAt(survivors[len(survivors)-1])]++
+		})
+	}
+	if ends["done"] == 0 || ends["undone"] == 0 {
+		t.Errorf("the deals all ended alike: %v", ends)
+	}
+}
+
+var settlementSeeds = flag.Int("settlement-seeds", 40, "random deals that lose three legs or more")
+
+// Each link has a lag of its own, so that a lost leg's words reach some survivors and not others. Any settlement may be
+// corrected at any later time, and all are in the end.
+func TestR29AnySettlementsByGuessPartNoSurvivors(t *testing.T) {
+	ends := map[string]int{}
+	for seed := range *settlementSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random, legs := rand.New(rand.NewPCG(uint64(seed), 3)), 4+seed%2
+			f := dealUnder(t, broker.NewestRules, legs)
+			f.rounds(3, f.all...)
+			gone := f.legs[:3+random.IntN(legs-3)]
+			for _, l := range gone {
+				if random.IntN(3) > 0 {
+					l.Receive(f.without(l)...)
+					l.Step()
+				}
+			}
+			survivors := f.without(gone...)
+			for range 30 {
+				l, from := survivors[random.IntN(len(survivors))], f.all[random.IntN(len(f.all))]
+				switch isLost := slices.Contains(gone, from); {
+				case !isLost:
+					f.wait(3 * time.Minute)
+					l.Step(from.Pending(l)...)
+					f.rounds(random.IntN(3), survivors...)
+				case random.IntN(5) == 0:
+					l.Step(from.Pending(l)...)
+				case !l.View().Gone(from.Name):
+					f.suspendPeer(l, from.Name)
+					f.admin(l, signedFor(l, f.byGuess(l, from)))
+				case l == f.source:
+					f.admin(l, signedFor(l, f.byCopy(l, from)))
+				}
+			}
+			f.equal(split(survivors...), nil)
+			for _, l := range survivors {
+				for _, from := range gone {
+					f.suspendPeer(l, from.Name)
+					f.admin(l, signedFor(l, f.byCopy(l, from)))
+				}
+			}
+			for range 4 {
+				f.wait(10 * time.Minute)
+				f.rounds(4, survivors...)
+			}
+			for _, l := range survivors {
+				f.equal(endAt(l), cmp.Or(endAt(f.source), "an end"))
+			}
+			ends[endAt(f.source)]++
 		})
 	}
 	if ends["done"] == 0 || ends["undone"] == 0 {

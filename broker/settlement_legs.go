@@ -10,7 +10,8 @@ import (
 )
 
 // A source pays on the word of two legs. If two are lost, both may have given it, whatever their settlements say. So a
-// leg gives up two only with its source's leave (R29). See journal/two-lost-legs.md.
+// leg gives up only one, beside those on whose word its source has promised not to pay (R29).
+// See journal/two-lost-legs.md.
 
 // legsLead is how far the legs' clocks are taken to be ahead of the source's, at most.
 const legsLead = time.Hour
@@ -56,29 +57,34 @@ func (b *Block) giveUpTheGone(l *leg) {
 }
 
 // takeLeave is the source's answer. It hastens nothing that settlements and the deadline would not do without it.
-func (b *Block) takeLeave(l *leg) {
-	if b.settings.features().Has(route.ReadsLostLegs) && l.stage == locked && b.clockMs > l.DeadlineMs {
+func (b *Block) takeLeave(l *leg, excused route.LegSet) {
+	if excused != 0 && l.stage == locked && b.clockMs > l.DeadlineMs &&
+		(b.goneLegs(&l.Manifest)&^excused).Len() < witnesses {
 		b.giveUpTheGone(l)
 	}
 }
 
-// giveLeave answers a leg once the deal can no longer be executed on the word of lost legs alone. It says nothing of
-// one that has been, so that leg stays locked until a settlement says that another has committed.
+// giveLeave names the legs that will never count towards executing the deal, and holds the source to that. It says
+// nothing of one that has been executed, so the asker stays locked until a settlement says that a leg has committed.
 func (b *Block) giveLeave(asker *peerRoutes, word *route.DealWord) {
-	if !b.settings.features().Has(route.ReadsLostLegs) || word.Manifest.Find(asker.peer.Name) < 0 {
+	if !(asker.told.reads & b.settings.features()).Has(route.ReadsLostLegs) || word.Manifest.Find(asker.peer.Name) < 0 {
 		return
 	}
-	since := codec.NewReader(b.store.Get(b.undoneKey(route.Hash{})))
-	leave := b.store.Get(b.undoneKey(word.ID)) != nil || word.Manifest.DeadlineMs < since.Int()
+	leave := &route.DealWord{Stance: route.SaysNever, ID: word.ID}
+	since := codec.NewReader(b.store.Get(marksSinceKey))
 	if d := b.deal(word.ID); d != nil && !d.ended {
-		gone := b.goneLegs(&d.Manifest)
-		leave = gone.Len() >= witnesses && (gone&d.Committed).Len() < witnesses
-		for i := range d.Legs { // A settlement's later part may yet bring such a leg's word.
-			leave = leave && (!gone.Has(i) || (d.Committed | d.RolledBack).Has(i) || b.signedNote(d, i) != "")
+		for i := range d.Legs { // Until a settlement names a leg, a later part may bring its word.
+			if b.signedNote(d, i) != "" && !d.Committed.Has(i) {
+				d.excused.Add(i)
+			}
 		}
+		b.setDeal(d)
+		leave.Excused = d.excused | d.RolledBack
+	} else if b.store.Get(b.undoneKey(word.ID)) != nil || word.Manifest.DeadlineMs < since.Int() {
+		leave.Excused = word.Manifest.All()
 	}
-	if leave {
-		b.say(asker.peer.Name, &word.Manifest, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
+	if leave.Excused != 0 {
+		b.say(asker.peer.Name, &word.Manifest, leave)
 	}
 }
 
@@ -94,7 +100,7 @@ func (b *Block) noteUndone(d *deal, reason contract.Reason) {
 // its legs' clocks had passed its deadline.
 func (b *Block) noteMarksBegin(lastRules uint32) {
 	if lastRules < registry.GuardedRules && b.settings.versions.Rules >= registry.GuardedRules {
-		b.set(b.undoneKey(route.Hash{}), codec.AppendUints(b.value[:0], uint64(b.clockMs+legsLead.Milliseconds())))
+		b.set(marksSinceKey, codec.AppendUints(b.value[:0], uint64(b.clockMs+legsLead.Milliseconds())))
 	}
 }
 

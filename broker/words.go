@@ -86,7 +86,7 @@ func (b *Block) takeWord(r *peerRoutes, body []byte) {
 			l.locks.Add(l.own)
 			b.weigh(l, before)
 		} else if word.Stance == route.SaysNever {
-			b.takeLeave(l)
+			b.takeLeave(l, word.Excused)
 		}
 	case l.Find(r.peer.Name) >= 0:
 		b.hearLeg(l, l.Find(r.peer.Name), word.Stance)

@@ -26,6 +26,14 @@ A source forgets a deal at its outcome. Silence suits one that was executed. For
 
 With two legs lost, the others wait for the source's admin as well as their own. A source that lies can keep them locked until it is settled with too. After two wrong settlements they stay locked until one is corrected.
 
-It takes rules 8 at the leg and at the source. Three lost legs with three wrong settlements, of which the source has applied only two, can still part them. So can two wrong ones at the leg, if the source's own were wrong too, and it then takes both corrections before it hears of the leg's end.
+It takes rules 8 at the leg and at the source.
+
+## A leave names its legs
+
+The first leave was a bare word, given once the source had closed two legs. That was a wrong guess in two ways. A leg that had lost three took it for all of them, and the source then paid on the third's late word. And a source took corrections of its own settlements after it had given leave.
+
+A leave now names the legs that the source will never count, and the deal's record holds it to that. The leg gives up its lost legs once at most one is unnamed. That is the rule for a single lost leg too, where none need be named. A correction that comes after a leave no longer makes the source pay at once: it ends as the legs that remain do.
+
+`TestR29AnySettlementsByGuessPartNoSurvivors` loses three or four legs. With the bare leave 14 of 600 seeds split a deal, and with the named one none of 2,000. One of those showed a source that stayed in doubt: its last leg had rolled back, and a settlement then brought a lost leg's attested commit, after which only the commits were weighed. Under rules 8 both are. Under rules 7 the settlement must be applied twice.
 
 `TestR29TwoWrongSettlementsDoNotPartALegFromItsSource` has the case, and `TestR29TwoSettlementsByGuessPartNoSurvivors` has 120 random ones.

@@ -870,6 +870,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [thawed-peer-holds-the-mempools-lock](thawed-peer-holds-the-mempools-lock.md): A thawed peer's refused deliveries held the mempool's lock, and stayed in memory.
 - [third-ledger-holds-up-outcomes](third-ledger-holds-up-outcomes.md): A third ledger could hold up a pair's outcomes.
 - [three-lost-disks-halt-beside-a-whole-copy](three-lost-disks-halt-beside-a-whole-copy.md): Three lost disks halt a ledger beside a whole copy.
+- [three-lost-legs-split-a-deal](three-lost-legs-split-a-deal.md): Wrong settlements split a deal that had lost three legs.
 - [three-lying-spares-halt-the-ledger](three-lying-spares-halt-the-ledger.md): Three lying spares halted four sound validators.
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.

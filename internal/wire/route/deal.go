@@ -202,6 +202,8 @@ type DealWord struct {
 	ID     Hash
 	// Manifest goes with Asks.
 	Manifest Manifest
+	// Excused goes with a source's SaysNever, and needs ReadsLostLegs. The deal will not be executed on these legs' word.
+	Excused LegSet
 }
 
 // Encode gives the message's body.
@@ -209,7 +211,11 @@ func (w *DealWord) Encode() []byte {
 	if w.Stance&Asks != 0 {
 		return w.Manifest.Append([]byte{byte(w.Stance)})
 	}
-	return append([]byte{byte(w.Stance)}, w.ID[:]...)
+	out := append([]byte{byte(w.Stance)}, w.ID[:]...)
+	if w.Excused != 0 {
+		out = append(out, byte(w.Excused))
+	}
+	return out
 }
 
 // DecodeDealWord decodes what Encode gave, as a ledger with these features does.
@@ -221,6 +227,9 @@ func DecodeDealWord(body []byte, reads Features) (DealWord, error) {
 		w.ID = w.Manifest.ID()
 	} else {
 		w.ID = r.Hash()
+	}
+	if w.Stance == SaysNever && r.Len() > 0 && reads.Has(ReadsLostLegs) {
+		w.Excused = LegSet(r.Byte())
 	}
 	return w, r.Done()
 }
