@@ -13,6 +13,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [trust-by-hand](trust-by-hand.md): roots that are set by hand, and what evidence proves.
 - [forgetting](forgetting.md): forgetting keys without running anything twice.
 - [block-space](block-space.md): who may take a block's space.
+- [bounded-blocks](bounded-blocks.md): a burst delays its own route.
 - [fan-in](fan-in.md): refusing calls to a peer that falls behind.
 - [workers](workers.md): votes, rounds and a second copy.
 - [privacy](privacy.md): encryption between ledgers.
@@ -137,6 +138,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
+- [shards](shards.md): a large block as erasure-coded shards without its transactions, and what too few of them prove.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
@@ -259,3 +261,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [final-check](final-check.md): which promises an independent storm checked on the last code, which it did not, and each run.
 - [a-compiler-that-errs](a-compiler-that-errs.md): seven faults of the WebAssembly compiler, the detours around them, and why rules 7 keep them.
 - [liars-in-a-deal](liars-in-a-deal.md): why only contracts can match a deal's payloads, and what withstanding two liars would take.
+- [hub-turn](hub-turn.md): why a hub on slow hosts left its cores idle, how its nodes now run one block during the last one's copy, and why turns do not overlap.
