@@ -11,8 +11,8 @@ import (
 // askUnheardEvery is how soon the gateway takes calls to a peer that has answered its ledger's nodes.
 const askUnheardEvery = time.Second
 
-// followUnheard returns once the nodes have heard every peer since their cold start. It spares their blocks the refusals,
-// and makes them under rules 7. A gateway that ran on through that start does not ask.
+// followUnheard returns once the nodes have heard every peer since their cold start. It spares their blocks the
+// refusals, and makes them under rules 7. A gateway that ran on through that start does not ask.
 func (g *gateway) followUnheard(ctx context.Context) {
 	for g.submitter.HasUnheard() && wake.Sleep(ctx, askUnheardEvery) {
 		asking, cancel := context.WithTimeout(ctx, probeWait)

@@ -7,7 +7,6 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // A service's fences are numbered keys on its ledger, which are withdrawn in order. Each call names one, and is saved
@@ -15,7 +14,8 @@ import (
 // a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
 // wherever it is held up. See journal/connector-fence.md.
 
-func fenceKey(number uint64) string { return fmt.Sprint(txn.FenceKeyPrefix, number) }
+// fenceKey has the prefix by which a ledger knows that a key has no call, even while it doubts others.
+func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
 
 // closeFence returns once each call that was sent before shows in the client's reads, or never will.
 func (t *term) closeFence(ctx context.Context) error {

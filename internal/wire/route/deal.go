@@ -202,7 +202,7 @@ type DealWord struct {
 	ID     Hash
 	// Manifest goes with Asks.
 	Manifest Manifest
-	// Excused goes with a source's SaysNever, and needs ReadsLostLegs. The deal will not be executed on these legs' word.
+	// Excused goes with a source's SaysNever, and needs ReadsLostLegs. No deal is executed on these legs' word.
 	Excused LegSet
 }
 
