@@ -5,7 +5,6 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/room"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -27,7 +26,7 @@ func (h *Host) Turned(record *ledgerv1.Block) {
 	// The cut is by its proposer's clock, and a node's first block may be from before it started.
 	turn := min(now.Sub(time.UnixMicro(record.GetCutUnixUs())), now.Sub(t.ended))
 	if turn > 0 && !t.ended.IsZero() {
-		work := mempool.Work(int(record.GetSteps()), int(record.GetTransactionBytes()))
+		work := txn.Work(int(record.GetSteps()), int(record.GetTransactionBytes()))
 		t.gauge.Learn(record.GetHeight(), h.interval(), work, turn)
 	}
 	t.ended = now

@@ -92,7 +92,7 @@ func (s *Submitter) sign() int {
 			s.session.progress, s.session.missed = time.Now(), 0
 		}
 		s.session.open = append(s.session.open, batch{raw, tickets[:count], now})
-		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), now})
+		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), now}, count)
 		s.metrics.batches.Inc()
 		ops, tickets = ops[count:], tickets[count:]
 	}
@@ -178,6 +178,7 @@ func (s *Submitter) hear(res *ledgerv1.SubmitResponse, sent time.Time) (done, ad
 	s.roundTrip = max(now.Sub(sent), s.roundTrip-s.roundTrip/8)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.queue.window.follow(res.Room)
 	s.queue.window.ran(res.WaitingSequence, now, s.queue.isBacklogged())
 	s.queue.learnPlan(sent, now, res.CutsInUs)
 	if res.Admission == ledgerv1.Admission_ADMISSION_INVALID {

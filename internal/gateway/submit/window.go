@@ -1,6 +1,10 @@
 package submit
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/txn"
+)
 
 // window bounds the batches that wait in the ledger's mempool. A session runs strictly in order, so what
 // is signed can never be passed. The window therefore holds little more than the next block will take,
@@ -8,8 +12,11 @@ import "time"
 //
 // It counts weight: an operation's bytes, or a step's part of a block's bytes if that is more.
 type window struct {
-	// block is the weight that a block holds, and least the smallest that the window gets.
-	block, least int
+	// block is the weight that a block has room for, which is at most capacity. least is the smallest that the window
+	// gets.
+	block, capacity, least int
+	// lateWeight and lateWork are those of the latest batches, and fade alike.
+	lateWeight, lateWork int
 	// interval is the ledger's, and busy how long it worked on its last block.
 	interval, busy time.Duration
 	// patience is how long a batch may wait before the ledger is overdue.
@@ -38,7 +45,8 @@ type signedBatch struct {
 
 func newWindow(limits Limits) window {
 	return window{
-		block: limits.BlockBytes, least: min(limits.BlockBytes/8, MaxBatchOps*limits.stepBytes()),
+		block: limits.BlockBytes, capacity: limits.BlockBytes,
+		least:    min(limits.BlockBytes/8, MaxBatchOps*limits.stepBytes()),
 		interval: limits.Interval, patience: limits.Interval + limits.lateAfter(), size: limits.BlockBytes, first: 1,
 	}
 }
@@ -65,7 +73,20 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	return int(float64(size)*open) - w.weight, size + extra - w.weight
 }
 
-func (w *window) add(o signedBatch) {
+// follow takes the ledger's word on the work that its blocks have room for.
+func (w *window) follow(room uint64) {
+	if w.block = w.capacity; room > 0 && w.lateWork > 0 {
+		weight := float64(room) * float64(w.lateWeight) / float64(w.lateWork)
+		// The receipts of the gateway's calls are outside that room, and half of w.block is kept for them.
+		w.block = max(w.least, int(min(sourceSteps*weight, float64(w.capacity))))
+	}
+	w.size = min(w.size, mempoolBlocks*w.block)
+}
+
+// add takes a batch of so many operations.
+func (w *window) add(o signedBatch, ops int) {
+	w.lateWeight += o.weight - w.lateWeight/windowBatches
+	w.lateWork += txn.Work(ops, o.bytes) - w.lateWork/windowBatches
 	w.waiting, w.weight, w.bytes = append(w.waiting, o), w.weight+o.weight, w.bytes+o.bytes
 }
 

@@ -79,8 +79,8 @@ type Pool struct {
 	delivered load
 	// crowded means that more steps waited for the last block than it holds.
 	crowded bool
-	// room is as in SetRoom.
-	room int
+	// room is as in SetRoom, and taken the work that the last block took out of all queues.
+	room, taken int
 	// rebuilds counts the times that the queues were run again, after which no stage is of use.
 	rebuilds int
 }
@@ -99,6 +99,8 @@ type queue struct {
 	load
 	// waited counts the blocks in a row that left the first entry here, and spurned those that had room for it.
 	waited, spurned int
+	// taken is the work that the last block took out of it.
+	taken int
 }
 
 func (q *queue) push(e entry) {
@@ -147,8 +149,9 @@ func (p *Pool) Advance(state State) {
 	p.adopt(state)
 	queues := p.queues()
 	heads := make([]*txn.Tx, len(queues))
-	before := loadIn(queues)
+	steps := 0
 	for i, q := range queues {
+		steps, q.taken = steps+q.steps, q.work()
 		for j := range q.entries {
 			q.entries[j].blocks++
 		}
@@ -156,15 +159,20 @@ func (p *Pool) Advance(state State) {
 			heads[i] = q.entries[0].tx
 		}
 	}
-	p.crowded = before.steps > p.config.BlockSteps
+	p.crowded = steps > p.config.BlockSteps
 	p.rebuild(nil)
 	for _, l := range p.lanes {
 		if len(l.entries) > 0 && p.waitsOnItself(l.peer) {
 			l.entries[0].blocks = 0
 		}
 	}
+	p.taken = 0
+	for _, q := range queues {
+		q.taken -= q.work()
+		p.taken += q.taken
+	}
 	// Another proposer's room may be smaller than this node's.
-	lapsed, wasFull := false, p.room > 0 && before.work()-loadIn(queues).work() >= p.room/2
+	lapsed, wasFull := false, p.room > 0 && p.taken >= p.room/2
 	for i, q := range queues {
 		if len(q.entries) == 0 || q.entries[0].tx != heads[i] || i < len(p.lanes) && p.IsHeld(p.lanes[i].peer) {
 			q.waited, q.spurned = 0, 0
@@ -180,13 +188,6 @@ func (p *Pool) Advance(state State) {
 	if lapsed {
 		p.rebuild(nil)
 	}
-}
-
-func loadIn(queues []*queue) (sum load) {
-	for _, q := range queues {
-		sum = sum.plus(q.load)
-	}
-	return sum
 }
 
 // IsHeld is as in Config.

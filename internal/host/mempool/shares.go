@@ -9,16 +9,23 @@ import (
 // When more waits than a block has room for, routes share the room: each gets all that it has, up to a level that is
 // the same for all. So a burst delays only its own route (R9). See journal/bounded-blocks.md.
 
-// stepBytes take a block about as long as a step does.
-const stepBytes = 512
+// A signer is told of at least one part in so many of the room.
+const leastRoomParts = 8
 
-// Work is the measure of a block's room.
-func Work(steps, bytes int) int { return steps*stepBytes + bytes }
-
-func (l load) work() int { return Work(l.steps, l.bytes) }
+func (l load) work() int { return txn.Work(l.steps, l.bytes) }
 
 // SetRoom says how much work makes a block full, unless it is zero. No queue lapses while blocks are full.
 func (p *Pool) SetRoom(work int) { p.room = work }
+
+// RoomFor is what the last block's other queues left of its room, or zero if it had no bound. A session runs in order,
+// so all that its signer submits beyond that is a queue in front of its own votes and quiet calls.
+func (p *Pool) RoomFor(session txn.Session) int {
+	others := p.taken
+	if s := p.bySigner[session.Signer]; s != nil {
+		others -= s.taken
+	}
+	return max(p.room-others, p.room/leastRoomParts)
+}
 
 // Within bounds the plan's work, unless room is zero.
 func (plan *Plan) Within(room int) *Plan {
@@ -47,9 +54,9 @@ func (t *tally) add(e entry) {
 	}
 	for i := range e.tx.Batch.Ops {
 		if op := &e.tx.Batch.Ops[i]; op.Kind == txn.Send || op.Kind == txn.Invoke {
-			charge(op.Peer.Ledger, Work(1, op.MaxSize()))
+			charge(op.Peer.Ledger, txn.Work(1, op.MaxSize()))
 		} else {
-			t.finishing += Work(1, op.MaxSize())
+			t.finishing += txn.Work(1, op.MaxSize())
 		}
 	}
 }

@@ -104,6 +104,12 @@ func (tx *Tx) Steps() int {
 	return len(tx.Batch.Ops)
 }
 
+// stepBytes take a block about as long as a step does.
+const stepBytes = 512
+
+// Work is the measure of a block's room. It is proposers' policy, and no rule depends on it.
+func Work(steps, bytes int) int { return steps*stepBytes + bytes }
+
 // Peek reads a batch's session and sequence without checking anything else.
 func Peek(raw []byte) (Session, uint64, error) {
 	r := codec.NewReader(raw)

@@ -1268,8 +1268,10 @@ type SubmitResponse struct {
 	CutsInUs []int64 `protobuf:"varint,4,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
 	// The session's first sequence that is in no block, final or not.
 	WaitingSequence uint64 `protobuf:"varint,5,opt,name=waiting_sequence,json=waitingSequence,proto3" json:"waiting_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The work that others leave to this signer in a block: its bytes, and 512 for each operation. Zero is a whole block.
+	Room          uint64 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -1333,6 +1335,13 @@ func (x *SubmitResponse) GetCutsInUs() []int64 {
 func (x *SubmitResponse) GetWaitingSequence() uint64 {
 	if x != nil {
 		return x.WaitingSequence
+	}
+	return 0
+}
+
+func (x *SubmitResponse) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
 	}
 	return 0
 }
@@ -4497,14 +4506,15 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"headAgesMs\"M\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\x18\n" +
-	"\asession\x18\x02 \x01(\fR\asession\"\xd0\x01\n" +
+	"\asession\x18\x02 \x01(\fR\asession\"\xe4\x01\n" +
 	"\x0eSubmitResponse\x128\n" +
 	"\tadmission\x18\x01 \x01(\x0e2\x1a.ferry.ledger.v1.AdmissionR\tadmission\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1c\n" +
 	"\n" +
 	"cuts_in_us\x18\x04 \x03(\x03R\bcutsInUs\x12)\n" +
-	"\x10waiting_sequence\x18\x05 \x01(\x04R\x0fwaitingSequence\"\x9c\x01\n" +
+	"\x10waiting_sequence\x18\x05 \x01(\x04R\x0fwaitingSequence\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\x04R\x04room\"\x9c\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x124\n" +
