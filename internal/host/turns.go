@@ -32,15 +32,19 @@ func (h *Host) Turned(record *ledgerv1.Block) {
 	t.ended = now
 }
 
-// FillBounded is Fill within the room of the block at a height. parts is zero for the whole block, or else counts
-// those that are sent ahead of its cut. Each of them may have half of the room that the last has left.
-func (h *Host) FillBounded(height uint64, parts int, take func(*txn.Tx) Fate) {
+// FillBounded is Fill within the room of the block at a height.
+func (h *Host) FillBounded(height uint64, take func(*txn.Tx) Fate) {
 	h.turns.mu.Lock()
 	work := h.turns.gauge.RoomAt(height, h.interval())
 	h.turns.mu.Unlock()
-	if parts > 0 {
-		work -= work >> parts
-	}
+	h.fill(work, take)
+}
+
+// FillAhead is FillBounded for what is run before the block is cut, so long after the last one was.
+func (h *Host) FillAhead(height uint64, since time.Duration, take func(*txn.Tx) Fate) {
+	h.turns.mu.Lock()
+	work := h.turns.gauge.RoomAhead(height, h.interval(), since)
+	h.turns.mu.Unlock()
 	h.fill(work, take)
 }
 

@@ -44,7 +44,7 @@ func (b *ballot) cutPart(part decide.CutPart) *content {
 	}
 	// Half of the block is left for what arrives last (R9).
 	d := b.drafting
-	more := b.fill(d, len(d.parts)+1, b.chain.pace.BlockSteps/2, b.chain.pace.BlockBytes/2)
+	more := b.fill(d, true, b.chain.pace.BlockSteps/2, b.chain.pace.BlockBytes/2)
 	if len(more) == 0 {
 		return nil
 	}
@@ -87,14 +87,14 @@ func (b *ballot) cut() *content {
 	}
 	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
 	room := b.chain.pace.BlockSteps - int(min(b.chain.backlog, uint64(b.chain.pace.BlockSteps/2)))
-	more := b.fill(d, 0, room, b.chain.pace.BlockBytes)
+	more := b.fill(d, false, room, b.chain.pace.BlockBytes)
 	b.ventured = d.contested
 	return &content{d.extended(more, false), d.bodies}
 }
 
 // fill takes more of the mempool, up to so many operations and bytes in all, and returns the hashes of what it adds.
-// parts is as in FillBounded.
-func (b *ballot) fill(d *drafting, parts, operations, bytes int) (ids []hash) {
+// ahead says that the block is not cut yet.
+func (b *ballot) fill(d *drafting, ahead bool, operations, bytes int) (ids []hash) {
 	spread, size := b.forwarder.spread(b.core.Seats()), sizeOf(d.bodies)
 	take := b.injector.Drop(func(tx *txn.Tx) host.Fate {
 		if d.operations+tx.Steps() > operations || size+len(tx.Raw) > bytes || len(d.bodies) == maxBlockTransactions {
@@ -112,11 +112,16 @@ func (b *ballot) fill(d *drafting, parts, operations, bytes int) (ids []hash) {
 		d.operations, size = d.operations+tx.Steps(), size+len(tx.Raw)
 		return host.Taken
 	})
-	b.host.FillBounded(uint64(b.height), parts, func(tx *txn.Tx) host.Fate {
+	takeOnce := func(tx *txn.Tx) host.Fate {
 		if d.taken[tx] {
 			return host.Taken
 		}
 		return take(tx)
-	})
+	}
+	if ahead {
+		b.host.FillAhead(uint64(b.height), time.Since(time.UnixMicro(b.last.GetCutUnixUs())), takeOnce)
+	} else {
+		b.host.FillBounded(uint64(b.height), takeOnce)
+	}
 	return ids
 }

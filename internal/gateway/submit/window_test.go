@@ -36,6 +36,8 @@ type slotLedger struct {
 	gaveWay  bool
 	// crowded has the room of the blocks that other work nearly fills.
 	crowded map[int]int
+	// statesRoom has the ledger tell the gateway of capacity.
+	statesRoom bool
 	// paused has the slots in which there is no block.
 	paused map[int]bool
 
@@ -78,6 +80,9 @@ func (l *slotLedger) SubmitWithin(
 	res := &ledgerv1.SubmitResponse{
 		Admission: ledgerv1.Admission_ADMISSION_ACCEPTED, WaitingSequence: l.waiting,
 		NextSequence: l.waiting + uint64(len(l.pool)),
+	}
+	if l.statesRoom {
+		res.Room = uint64(txn.Work(l.capacity, l.capacity*modelOpBytes))
 	}
 	if cut := time.Second - now%time.Second; !l.unplanned {
 		res.CutsInUs = []int64{cut.Microseconds(), (cut + time.Second).Microseconds()}
@@ -168,7 +173,27 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 	time.Sleep(time.Minute)
 }
 
-const modelSteps = 2000
+const modelSteps, modelOpBytes = 2000, 32
+
+func TestABurstAtALedgerWithLittleRoomHoldsUpNoQuietServiceR9(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blocks, burst = 8, 5 * modelSteps / 2
+		l := &slotLedger{capacity: modelSteps / 2, blockSteps: 20 * modelSteps, busy: 50 * time.Millisecond}
+		l.statesRoom = true
+		flooder, other := NewMailbox(new(Usage)), NewMailbox(new(Usage))
+		l.run(t, 0, blocks, func(tick int, send func(*Mailbox, string, int)) {
+			if tick == 1500 {
+				send(flooder, "burst", burst)
+			}
+			if tick%50 == 0 {
+				send(other, "quiet", 1)
+			}
+		})
+		if worst, saved := slices.Max(l.late["quiet"]), len(l.late["burst"]); worst > 1 || saved < burst {
+			t.Errorf("a quiet call was %d blocks late, and the burst saved %d", worst, saved)
+		}
+	})
+}
 
 func TestAFloodCostsAQuietServiceOneBlockAtMostR9(t *testing.T) {
 	for name, l := range map[string]*slotLedger{

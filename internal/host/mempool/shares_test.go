@@ -186,3 +186,14 @@ func TestAQueueLapsesOnceBlocksHaveRoomForIt(t *testing.T) {
 	}
 	l.expectPending("stuck", 0)
 }
+
+func TestASignerIsToldWhatOthersLeaveOfTheRoom_R9(t *testing.T) {
+	l := newBounded(t, "calm")
+	l.bring("calm", 12, 10_000)
+	l.submit(gateway, txn.Send, 20_000, "calm")
+	l.block("")
+	own, other := l.RoomFor(sessionOf(gateway, 1)), l.RoomFor(sessionOf(otherGateway, 1))
+	if own < 60_000 || own > room-120_000 || other > own-20_000 {
+		t.Errorf("the gateway is told of %d, and the other of %d", own, other)
+	}
+}

@@ -23,6 +23,9 @@ const (
 	// The room is at most what firstRate allows, or so many times the last heavy block.
 	mostGrowth = 2
 
+	// mostAhead is the share of a room that may be taken before its block's cut.
+	mostAhead = 7.0 / 8
+
 	// Full blocks cannot show which of the two times has changed. So a full ledger has a light one, with a part of the
 	// room, at one height in so many. That is a prime, so that proposers take turns.
 	lightParts, lightEvery = 4, 17
@@ -119,4 +122,11 @@ func (g *Gauge) RoomAt(height uint64, interval time.Duration) int {
 		return int(g.usual(interval)) / lightParts
 	}
 	return g.Room(interval)
+}
+
+// RoomAhead is the part of RoomAt that may be taken before the block's cut, so long after the last block's. It grows as
+// calls arrive, or a backlog would have the room of those that come late, and they would then make the block longer.
+func (g *Gauge) RoomAhead(height uint64, interval, since time.Duration) int {
+	share := min(since.Seconds()/g.aim(interval), mostAhead)
+	return max(1, int(share*float64(g.RoomAt(height, interval))))
 }
