@@ -14,6 +14,9 @@ import (
 // attestedWithin is how long the store waits for a block's attestation. Without it, the record is written twice.
 const attestedWithin = 500 * time.Millisecond
 
+// leastPreparedBytes of transactions take the store a millisecond to look through.
+const leastPreparedBytes = 1 << 20
+
 // blocks is the store, and the one decided block that it may still lack. That block's transactions and decision are
 // synced among the recent ones, so a start after any crash runs it again, and it may be signed and shown (R11).
 //
@@ -23,7 +26,8 @@ type blocks struct {
 	// owed is the record for the store's log, or nil, and owedSince when it was attested, or zero.
 	owed      *ledgerv1.Block
 	owedSince time.Time
-	storing   sync.WaitGroup
+	// storing includes preparing.
+	storing, preparing sync.WaitGroup
 	// attested is the last record that has its attestation, and signed the last height that may be signed.
 	attested atomic.Pointer[ledgerv1.Block]
 	signed   atomic.Uint64
@@ -44,6 +48,18 @@ func (b *blocks) Block(height uint64) (*ledgerv1.Block, error) {
 func (b *blocks) owe(record *ledgerv1.Block) {
 	b.owed, b.owedSince = catchup.Alias(record), time.Now().Add(attestedWithin)
 	b.signed.Store(record.GetHeight())
+}
+
+// prepare has the store begin on a large block that is owed, while that waits for its copy. The next block's decision
+// may follow its attestation at once, and waits until it is stored. Its draft must be sealed.
+func (b *blocks) prepare() {
+	if b.owed.GetTransactionBytes() >= leastPreparedBytes {
+		b.preparing.Add(1)
+		b.storing.Go(func() {
+			defer b.preparing.Done()
+			b.Prepare()
+		})
+	}
 }
 
 // attest adds a finished record to the history, or keeps it until its block is stored.
@@ -69,6 +85,7 @@ func (b *blocks) begin(first func() error) {
 	b.storing.Go(func() {
 		wake.Deepen()
 		err := first()
+		b.preparing.Wait()
 		if err == nil && finished.GetHeight() == record.GetHeight() {
 			err = b.CommitAttested(record, finished)
 		} else if err == nil {

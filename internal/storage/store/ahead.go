@@ -12,6 +12,15 @@ type writtenAhead struct {
 	bytes  int
 }
 
+// Prepare does the part of the next Commit or CommitAttested that takes most CPU, and needs no record. It writes nothing.
+// It is for the goroutine that commits, and a block must be sealed.
+func (s *Store) Prepare() {
+	s.mu.Lock()
+	oldest, height := s.pending[0], s.height+1
+	s.mu.Unlock()
+	s.log.prepare(height, &oldest.writes)
+}
+
 // WriteAhead does the writing and syncing of the next Commit ahead of time, if that gets the same record,
 // unchanged. The block can still be discarded, though not during the call. After a crash it may count as
 // committed, even if it was discarded, so long as no other has been committed in its place.

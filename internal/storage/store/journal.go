@@ -193,14 +193,18 @@ func (j *journal) close() error {
 	return file.Close()
 }
 
-// take returns the sources of a block that is being committed, and forgets what that makes old.
-func (j *journal) take(height uint64) []source {
+func (j *journal) sourcesOf(height uint64) []source {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	own := slices.DeleteFunc(slices.Clone(j.sources), func(s source) bool { return s.height != height })
+	return slices.DeleteFunc(slices.Clone(j.sources), func(s source) bool { return s.height != height })
+}
+
+// forget drops what a block that is being committed makes old.
+func (j *journal) forget(height uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
 	j.sources = slices.DeleteFunc(j.sources, func(s source) bool { return s.height <= height })
 	j.entries = slices.DeleteFunc(j.entries, func(e journalEntry) bool { return e.height+JournalHeights <= height })
-	return own
 }
 
 func (j *journal) noteQuoted(quotes []quote) {

@@ -94,6 +94,37 @@ func TestAPayloadInTheJournalIsNotLoggedAgain(t *testing.T) {
 	must(t, s.Close())
 }
 
+func TestAPreparedBlockIsLoggedWithItsQuotesAndADiscardedOneIsNot(t *testing.T) {
+	disk := vfs.NewMem()
+	s := mustOpen(t, "data", Options{FS: disk})
+	for height := uint64(1); height <= 10; height++ {
+		must(t, s.Journal(height, [][]byte{transactionAt(height)}))
+		d := s.Begin()
+		key, body := segmentAt(height)
+		if height%2 == 0 {
+			body = transactionAt(height)
+		}
+		d.Set(key, body)
+		d.Seal()
+		if s.Prepare(); s.log.prepared.flags != quotedBit {
+			t.Fatalf("block %d is left to its commit to quote", height)
+		}
+		if height%2 == 0 {
+			s.Discard(1)
+			must(t, commitSegment(s))
+		} else {
+			must(t, s.CommitAttested(recordAt(height, "unsigned"), recordAt(height, "signed")))
+		}
+	}
+	must(t, s.Close())
+	if _, size := filesOf(t, disk, logPrefix); size > 10*200 {
+		t.Errorf("the log has %d bytes", size)
+	}
+	s = mustOpen(t, "data", Options{FS: disk})
+	checkSegments(t, s)
+	must(t, s.Close())
+}
+
 func TestPowerCutAtEveryWriteWithAJournal(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
@@ -215,7 +246,7 @@ func FuzzQuotes(f *testing.F) {
 		must(t, j.append(1, [][]byte{between, tx}, journalBytes))
 		value := slices.Concat(tx[from:to], between, tx)
 		w := &writes{packed: between, large: []largeWrite{newLargeWrite([]byte("key"), value)}}
-		if quoted := j.quoted(w, j.take(1)); quoted != nil {
+		if quoted := j.quoted(w, j.sourcesOf(1)); quoted != nil {
 			if got, err := j.unquoted(slices.Concat(quoted...)); !bytes.Equal(got, slices.Concat(w.parts()...)) {
 				t.Fatalf("the writes come back changed, or with %v", err)
 			}

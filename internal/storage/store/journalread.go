@@ -27,7 +27,7 @@ func (j *journal) recover(height uint64, pending *repairs) error {
 			}
 		}
 	}
-	j.take(height)
+	j.forget(height)
 	return nil
 }
 

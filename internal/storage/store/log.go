@@ -27,6 +27,8 @@ type blockLog struct {
 	file vfs.File
 	name string
 	size int64
+	// prepared may be those of the next block.
+	prepared preparedWrites
 	// naming is held to use firsts, to retire files, and to find and open one for another node.
 	naming sync.Mutex
 	// firsts has the first height of each file, rising.
@@ -90,6 +92,30 @@ func (l *blockLog) trimmed() uint64 {
 	return l.firsts[0] - 1
 }
 
+// preparedWrites are a block's as the log is to have them.
+type preparedWrites struct {
+	of     *writes
+	parts  [][]byte
+	flags  uint32
+	weight int
+}
+
+// prepare looks for a block's quotes, unless it has just done so.
+func (l *blockLog) prepare(height uint64, writes *writes) {
+	if l.prepared.of == writes {
+		return
+	}
+	p, sources := preparedWrites{of: writes, parts: writes.parts()}, l.journal.sourcesOf(height)
+	p.weight = sizeOf(p.parts)
+	for _, s := range sources {
+		p.weight += len(s.bytes) / journalWeightShare
+	}
+	if quoted := l.journal.quoted(writes, sources); quoted != nil {
+		p.parts, p.flags = quoted, quotedBit
+	}
+	l.prepared = p
+}
+
 // append writes and syncs one block, and returns its weight. The record is nil if the history has it, synced.
 func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes *writes) (int, error) {
 	const recordAt = frameHeaderBytes + 4
@@ -97,16 +123,13 @@ func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes *writes)
 	if err != nil {
 		return 0, err
 	}
-	head, logged, sources := uint32(sizeOf(parts)-recordAt), writes.parts(), l.journal.take(height)
-	weight := sizeOf(parts) + sizeOf(logged)
-	for _, s := range sources {
-		weight += len(s.bytes) / journalWeightShare
-	}
-	if quoted := l.journal.quoted(writes, sources); quoted != nil {
-		head, logged = head|quotedBit, quoted
-	}
-	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], head)
-	parts = append(parts, logged...)
+	l.prepare(height, writes)
+	logged := l.prepared
+	l.prepared = preparedWrites{}
+	l.journal.forget(height)
+	weight := sizeOf(parts) + logged.weight
+	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt)|logged.flags)
+	parts = append(parts, logged.parts...)
 	size, err := l.write(l.name, l.file, l.size, height, parts)
 	if err != nil {
 		return 0, err

@@ -52,7 +52,7 @@ func TestQuotesOfAFileThatIsWrittenOverAreMerelyGone(t *testing.T) {
 	j := &journal{writer: writer{dir: directory{fs: vfs.NewMem()}}}
 	must(t, j.append(1, [][]byte{transactionAt(1)}, 1))
 	w := &writes{large: []largeWrite{newLargeWrite(segmentAt(1))}}
-	quoted := bytes.Join(j.quoted(w, j.take(1)), nil)
+	quoted := bytes.Join(j.quoted(w, j.sourcesOf(1)), nil)
 	must(t, j.append(2, [][]byte{transactionAt(2)}, 1))
 	must(t, j.trim(100, 100))
 	must(t, j.append(100, [][]byte{transactionAt(100)}, 1))
