@@ -21,9 +21,16 @@ type Block struct {
 	Seed []byte
 }
 
+// doubledBytes is the size from which a section's room doubles once it is nearly full.
+const doubledBytes = 256 << 10
+
 // record appends what write appends, after its length.
 func record(section []byte, write func([]byte) []byte) []byte {
 	start := len(section)
+	// append would grow a large section by a quarter at a time, and so copy it five times over.
+	if start >= doubledBytes && cap(section)-start < start/64 {
+		section = append(make([]byte, 0, 2*start), section...)
+	}
 	section = write(append(section, 0))
 	size := len(section) - start - 1
 	if size < 0x80 {
