@@ -1,6 +1,10 @@
 package broker
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/registry"
+)
 
 // A held pair is asked again in later blocks. Any number of them must leave room for the pairs that can move (R5),
 // both in a block's steps and in a limited service's allowance, whether that counts runs, time or gas.
@@ -14,6 +18,11 @@ type retries struct {
 	limited []*pair
 	// stuck are the pairs that were asked and did not move, until they join their queues.
 	stuck []*pair
+	// voted are the held pairs whose heads have had a vote since the last Work, and votedOn their routes.
+	voted   map[*pair]bool
+	votedOn []*peerRoutes
+	// votedBytes is what such pairs have produced before End.
+	votedBytes int
 }
 
 // quarter deals blocks into four kinds. Multiples of the golden ratio keep those shares among every nth height too, so
@@ -62,17 +71,19 @@ func (b *Block) workQueued() {
 	b.holdStuck()
 }
 
-// retryHeld gives each held pair one turn, in a quarter of the block's steps and bytes at most.
+// retryHeld gives each held pair one turn, in a quarter of the block's steps and bytes at most, with retryVoted.
 //
 // Asking takes no step unless the pair moves. So held pairs claim room in the next block only as far
 // as they moved in this one, and those that wait for a dead peer claim none.
 func (b *Block) retryHeld() {
+	b.agenda.holding = slices.DeleteFunc(b.agenda.holding, func(r *peerRoutes) bool { return r.held.len() == 0 })
 	for _, r := range b.agenda.holding {
 		r.unasked = r.held.len()
 	}
 	wholeBytes, turnBytes := b.env.Bytes, b.env.turnBytes()
-	b.env.Bytes = min(wholeBytes, b.produced+wholeBytes/4+1)
-	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, turnBytes, func(r *peerRoutes) bool {
+	b.env.Bytes = min(wholeBytes, b.produced+max(wholeBytes/4-b.retries.votedBytes, wholeBytes/8)+1)
+	turns := (b.env.Steps+3)/4 - b.stats.Resumed
+	b.agenda.holding = b.inTurn(b.agenda.holding, turns, turnBytes, func(r *peerRoutes) bool {
 		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) == Unlimited {
 			b.retry(p)
 		} else {
@@ -83,6 +94,44 @@ func (b *Block) retryHeld() {
 	})
 	b.env.Bytes = wholeBytes
 	b.stats.Crowded = b.full()
+}
+
+// noteVote follows a vote that counts.
+func (b *Block) noteVote(p *pair, index uint64) {
+	if !p.held() || index != p.done+1 || b.settings.versions.Rules < registry.GuardedRules {
+		return
+	}
+	if b.retries.voted == nil {
+		b.retries.voted = map[*pair]bool{}
+	}
+	if b.retries.voted[p] = true; !slices.Contains(b.retries.votedOn, p.routes) {
+		b.retries.votedOn = append(b.retries.votedOn, p.routes)
+	}
+}
+
+// retryVoted asks the held pairs that have had their votes, in half of the held pairs' share of the whole block. A
+// ledger of workers would otherwise leave most verdicts for End, which all calls wait for. See journal/hub-turn.md.
+//
+// It goes through their routes' whole queues, so it stops before those are longer than retryHeld could take.
+func (b *Block) retryVoted(whole *Env) {
+	t, unread := &b.retries, whole.Steps/4
+	for _, r := range t.votedOn {
+		if unread -= int(r.held.len()); unread < 0 {
+			break
+		}
+		r.dirty = true
+		for left := r.held.len(); left > 0; left-- {
+			p, before := b.nextTurn(&r.held), b.produced
+			hasRoom := b.stats.Resumed < whole.Steps/8 && t.votedBytes < whole.Bytes/8 && !b.full()
+			if t.voted[p] && hasRoom && b.allowance(p.queuedWork()) == Unlimited {
+				b.retry(p)
+				t.votedBytes += b.produced - before
+			} else {
+				r.held.push(p)
+			}
+		}
+	}
+	t.voted, t.votedOn = nil, nil
 }
 
 // retryLimited asks the pairs that retryHeld left, as far as their allowances go.

@@ -66,6 +66,7 @@ func (b *Block) Work(steps, bytes int) {
 	b.placeWaitlisted()
 	whole, before := b.env, b.stats.Steps
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
+	b.retryVoted(&whole)
 	b.keepAppointments(b.appointmentsLead())
 	b.workReady(whole.turnBytes())
 	b.holdStuck()

@@ -148,6 +148,7 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	m.voted, m.answer, m.round, m.result, m.attachments = true, cast.Answer, round, cast.Result, cast.Attachments
 	m.ahead = b.votesAhead(p.name.To, m.attachments)
 	b.setRemark(p, cast.Index, m)
+	b.noteVote(p, cast.Index)
 	return event.Result{Code: event.Done}
 }
 

@@ -47,3 +47,17 @@ func outlivedCalls(w *world) {
 	s.is(held[0].HandedOver, false)
 	s.is(held[0].Renewals, 0)
 }
+
+// A held pair's vote comes in a part, and a retraction in the next.
+func votesInParts(w *world) {
+	s := w.stage("ab", clerk())
+	s.do(s.a, s.call("b/worker", "wheat"))
+	s.rounds(1)
+	retract := txn.Op{Kind: txn.Retract, Service: "worker", Peer: txn.AddressOf("a/app")}
+	retract.Round = s.b.View().Baton("worker").Begin(2).Round(0)
+	ballot := retract
+	ballot.Kind, ballot.Votes = txn.Ballot, []txn.Cast{{Index: 1, Answer: txn.Accepts}}
+	s.b.PartOf = 1
+	s.step(s.b, s.b.Sign("gateway", ballot), s.b.Sign("gateway", retract))
+	s.is(routeOf(s.b, s.a).Decided, 1)
+}

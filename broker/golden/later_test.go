@@ -26,6 +26,8 @@ var storiesSince = map[uint32]map[string]story{
 		"documents": {play: documents}, "kept pairs": {play: keptPairs},
 	},
 	8: {
+		"votes in parts": {play: votesInParts},
+
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
 		"settled document": {play: settledDocument}, "leg outlives two": {play: legOutlivesTwo},
