@@ -12,7 +12,7 @@ type writtenAhead struct {
 	bytes  int
 }
 
-// Prepare does the part of the next Commit or CommitAttested that takes most CPU, and needs no record. It writes nothing.
+// Prepare does the part of the next commit that takes most CPU, and needs no record. It writes nothing.
 // It is for the goroutine that commits, and a block must be sealed.
 func (s *Store) Prepare() {
 	s.mu.Lock()
