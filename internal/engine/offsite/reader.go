@@ -97,15 +97,17 @@ func (r *Reader) list(height uint64) (copies []lazyCopy, _ error) {
 			copies = append(copies, lazyCopy{o, sync.OnceValues(func() (*blockCopy, error) {
 				c, err := f.getBlockOfAnySize(r.ctx, o, height)
 				if err == nil && c.layout != nil {
-					c.joined = sync.OnceValues(func() (*blockCopy, error) { return r.join(f, c, copies) })
+					c.joined = func() (*blockCopy, error) { return r.join(f, c, copies) }
 				}
 				return c, err
 			})})
 		}
 	}
 	if len(copies) > 0 {
-		if first, err := copies[0].read(); err == nil { // The first is enough, unless it is damaged.
-			_, _ = first.whole()
+		// The first is enough, unless it is damaged. No other is kept once joined, since a head costs a liar little.
+		if first, err := copies[0].read(); err == nil && first.layout != nil {
+			whole, err := first.whole()
+			first.joined = func() (*blockCopy, error) { return whole, err }
 		}
 	}
 	return copies, nil

@@ -102,12 +102,13 @@ type listedPiece struct {
 func (r *Reader) piecesOf(f folder, head *blockCopy, stripe int) (pieces []listedPiece, _ error) {
 	height := head.record.GetHeight()
 	listed, err := r.listing(f.piecesPrefix(height / folderBlocks))
+	sums := map[string]erasure.Sum{}
 	for _, sum := range head.layout.Sums(stripe) {
-		name := f.pieceName(height, stripe, sum)
-		for _, o := range listed[height] {
-			if strings.HasPrefix(o.Name, name) {
-				pieces = append(pieces, listedPiece{o, sum})
-			}
+		sums[f.pieceName(height, stripe, sum)] = sum
+	}
+	for _, o := range listed[height] {
+		if sum, fits := sums[strings.TrimSuffix(o.Name, tagIn(o))]; fits {
+			pieces = append(pieces, listedPiece{o, sum})
 		}
 	}
 	return pieces, err

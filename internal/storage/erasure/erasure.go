@@ -120,7 +120,8 @@ func Cut(text [][]byte, holders, needed, holder int) (_ Layout, shard [][]byte, 
 // A Source gives what may be some holder's piece, or nil.
 type Source func() []byte
 
-// Join returns the text. It asks no more of each stripe's sources than it must, in their order, and several at once.
+// Join returns the text, which is no larger than what its sources gave. It asks no more of each stripe's than it must,
+// in their order, and several at once.
 func (l Layout) Join(sources func(stripe int) []Source) ([]byte, error) {
 	code, err := l.code()
 	if err != nil {
@@ -166,6 +167,7 @@ func (l Layout) gather(stripe int, sources []Source) ([][]byte, error) {
 		for at, sum := range l.Sums(stripe) {
 			if sum == given.sum && pieces[at] == nil && len(given.piece) == l.pieceBytes() {
 				pieces[at], lacking = given.piece, lacking-1
+				break // Equal pieces need a source each, or a false layout could make much of little.
 			}
 		}
 	}

@@ -60,6 +60,19 @@ func TestAnyEnoughShardsGiveTheTextBackBesideFalseOnes(t *testing.T) {
 	}
 }
 
+func TestATextIsNoLargerThanWhatItsSourcesGave(t *testing.T) {
+	zeros := make([]byte, 255*100)
+	layout, shard, err := erasure.Cut([][]byte{zeros}, 256, 255, 0)
+	for given, want := range map[int]error{1: erasure.ErrTooFew, 254: erasure.ErrTooFew, 255: nil} {
+		joined, failure := layout.Join(func(int) []erasure.Source {
+			return slices.Repeat([]erasure.Source{func() []byte { return shard[0] }}, given)
+		})
+		if err != nil || !errors.Is(failure, want) || want == nil && !bytes.Equal(joined, zeros) {
+			t.Errorf("%d equal pieces give %d bytes: %v", given, len(joined), errors.Join(err, failure))
+		}
+	}
+}
+
 // Validators on two releases must make the same pieces, or no restore could join them.
 func TestTheCodeNeverChanges(t *testing.T) {
 	for holders, want := range map[int]string{4: "a9fa272c78e9fc81", 7: "2395bb7ef833a951", 31: "c5b6cf0741aca2c4"} {
