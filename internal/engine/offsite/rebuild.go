@@ -8,11 +8,14 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -160,7 +163,7 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 	if err := os.RemoveAll(path); err != nil {
 		return Rebuilt{}, err
 	}
-	if b.blocks, err = store.Open(path, store.Options{}); err != nil {
+	if b.blocks, err = store.Open(path, store.Options{FS: files.SyncedOnClose{FS: vfs.Default}}); err != nil {
 		return Rebuilt{}, err
 	}
 	defer func() { err = errors.Join(err, b.blocks.Close()) }()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -359,15 +360,18 @@ func readCopy(p *process, from string) (end comet.End, release func(), err error
 
 // giveCopies installs the copy that the first of the nodes has staged, on each of them.
 func giveCopies(takers []*process, done *Restored) error {
+	var staging sync.WaitGroup
+	unstaged := make([]error, len(takers))
+	for i := 1; i < len(takers); i++ {
+		from := filepath.Join(takers[0].Layout.NodeData(takers[0].Name), incomingDir)
+		staging.Go(func() { unstaged[i] = stage(takers[i].Layout.NodeData(takers[i].Name), from) })
+	}
+	staging.Wait()
 	for i, p := range slices.Backward(takers) {
-		dir := p.Layout.NodeData(p.Name)
 		var replaced string
-		var err error
-		if i > 0 {
-			err = stage(dir, filepath.Join(p.Layout.NodeData(takers[0].Name), incomingDir))
-		}
+		err := unstaged[i]
 		if err == nil {
-			replaced, err = install(dir)
+			replaced, err = install(p.Layout.NodeData(p.Name))
 		}
 		if err != nil {
 			return hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err), "remove the cause, and run this again")

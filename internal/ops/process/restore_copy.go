@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wasm"
@@ -43,46 +46,64 @@ func stage(dir, from string) error {
 	if err := errors.Join(os.RemoveAll(incoming), os.MkdirAll(incoming, 0o700)); err != nil {
 		return err
 	}
-	return errors.Join(eachDatum(from, func(name string) error {
+	var c copying
+	c.SetLimit(filesAtOnce)
+	err := eachDatum(from, func(name string) error {
 		if name == wasm.NativeDir {
 			return nil
 		}
-		return copyTree(filepath.Join(incoming, name), filepath.Join(from, name))
-	}), identity.SyncDir(incoming))
+		return c.begin(filepath.Join(incoming, name), filepath.Join(from, name))
+	})
+	err = errors.Join(err, c.Wait())
+	for _, dir := range append(c.dirs, incoming) {
+		c.Go(func() error { return identity.SyncDir(dir) })
+	}
+	return cmp.Or(err, c.Wait())
 }
 
-func copyTree(to, from string) error {
+// filesAtOnce lets the syncs of a copy's files share the disk's flushes.
+const filesAtOnce = 8
+
+// copying makes directories at once, and leaves it to its owner to sync them once the files are there.
+type copying struct {
+	errgroup.Group
+	dirs []string
+}
+
+func (c *copying) begin(to, from string) error {
 	// To close that file would end this process's hold on it.
 	if strings.HasSuffix(from, "/"+storeLock) {
 		return nil
 	}
+	info, err := os.Stat(from)
+	if err != nil {
+		return err
+	} else if !info.IsDir() {
+		c.Go(func() error { return copyFile(to, from) })
+		return nil
+	}
+	entries, err := os.ReadDir(from)
+	err, c.dirs = errors.Join(err, os.Mkdir(to, 0o700)), append(c.dirs, to)
+	for _, entry := range entries {
+		if err == nil {
+			err = c.begin(filepath.Join(to, entry.Name()), filepath.Join(from, entry.Name()))
+		}
+	}
+	return err
+}
+
+func copyFile(to, from string) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	info, err := source.Stat()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	if !info.IsDir() {
-		target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(target, source)
-		return errors.Join(err, target.Sync(), target.Close())
-	}
-	names, err := source.Readdirnames(0)
-	if err := errors.Join(err, os.Mkdir(to, 0o700)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := copyTree(filepath.Join(to, name), filepath.Join(from, name)); err != nil {
-			return err
-		}
-	}
-	return identity.SyncDir(to)
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Sync(), target.Close())
 }
 
 // install returns once dir durably holds what was staged. What it held is moved to the directory that is returned,
