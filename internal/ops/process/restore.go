@@ -233,7 +233,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 	}
 	if !r.rebuilt.kept {
-		if err := completeHistory(ctx, reader, takers); err != nil {
+		if err := completeHistory(ctx, reader, takers, end.archived); err != nil {
 			return nil, err
 		}
 	}

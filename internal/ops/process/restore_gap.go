@@ -17,16 +17,20 @@ import (
 // blocksAtOnce bounds what one step of fillFrom holds in memory.
 const blocksAtOnce = 16
 
-// completeHistory gives the reader's staged copy the old blocks that only the takers' own data has.
-func completeHistory(ctx context.Context, reader *process, takers []*process) (err error) {
+// completeHistory gives the reader's staged copy the old blocks that only the takers' own data has. A copy that was
+// rebuilt from the archive has no gap, and needs nothing else.
+func completeHistory(ctx context.Context, reader *process, takers []*process, isRebuilt bool) (err error) {
+	others := openDonors(takers)
+	defer others.close()
+	if isRebuilt && len(others) == 0 {
+		return nil
+	}
 	staged := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
 	blocks, err := openBlocks(staged)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, blocks.Close()) }()
-	others := openDonors(takers)
-	defer others.close()
 	config, err := historyOf(reader)
 	if _, _, gap := blocks.Gap(); err != nil && gap {
 		return err
