@@ -28,6 +28,6 @@ A crash in the middle of the uploads can leave under *f* + 1 finished shards. So
 
 So a lone shard restores nothing, and someone who deletes all but *f* shards of the last block from the original bucket makes it look unattested. The same was true of deleting all its copies. Members that have seen the block still stop that restore.
 
-The validator of a finished shard may have signed, and its watermark is then ahead of the restored data. `restore` takes that one mark back, after its stops. Each finished shard excuses one node, so more marks than shards still refuse.
+The validator of a finished shard may have signed, and its watermark is then ahead of the restored data. `restore` takes that one mark back, after its stops. It does so only if that node's own shard is there, which it knows by the gates in `gates.json`. So a machine whose shard has been deleted still refuses. A node with such a mark that is not restored, and is to copy from the others, asks for its watermark to be moved aside.
 
 `spec/gate.pml` had all this before the code did.

@@ -2,11 +2,13 @@ package sites_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,13 +16,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
-	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 const heavyBytes = 100_000
 
 // saveHeavy returns the block that has saved a call of heavyBytes.
-func (w *world) saveHeavy(key string) uint64 {
+func saveHeavy(w *testnet.Operator, key string) uint64 {
 	w.Helper()
 	var payload strings.Builder
 	for payload.Len() < heavyBytes {
@@ -39,7 +41,7 @@ func TestALedgerIsRestoredFromTheShardsOfTwoValidators(t *testing.T) {
 	w, dir := inDirectory(t, true)
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
 	w.Stop("bank.node0")
-	heights := []uint64{w.saveHeavy("one"), w.saveHeavy("two"), w.saveHeavy("three")}
+	heights := []uint64{saveHeavy(w.Operator, "one"), saveHeavy(w.Operator, "two"), saveHeavy(w.Operator, "three")}
 	w.destroy(false)
 	for _, path := range objects(dir, "port.recovery/g0/c*") {
 		w.Must(os.Remove(path))
@@ -62,38 +64,62 @@ func TestALedgerIsRestoredFromTheShardsOfTwoValidators(t *testing.T) {
 
 // One validator has signed a block of which it alone has a shard. Its machine outlives the data, with the watermark.
 func TestARestorePassesOverABlockWhoseUploadsWereCutShort(t *testing.T) {
-	t.Parallel()
-	var lucky atomic.Pointer[string]
-	bucket := frontedBucket(t, func(r *http.Request) {
-		if name := path.Base(r.URL.Path); r.ContentLength > heavyBytes/3 && strings.HasPrefix(name, "h") {
-			if lucky.CompareAndSwap(nil, &name); *lucky.Load() != name {
-				panic(http.ErrAbortHandler)
+	for name, place := range map[string]int{"on the first machine": 0, "on one that joins": 1} {
+		t.Run(name, func(t *testing.T) {
+			var lucky atomic.Pointer[string]
+			e := newEstateIn(t, frontedBucket(t, func(r *http.Request) {
+				if name := path.Base(r.URL.Path); r.ContentLength > heavyBytes/3 && strings.HasPrefix(name, "h") {
+					if lucky.CompareAndSwap(nil, &name); *lucky.Load() != name {
+						panic(http.ErrAbortHandler)
+					}
+				}
+			}))
+			e.Expect("call port/echo bank/echo "+strings.Repeat("x", heavyBytes)+" --detach --key cut --wait 1s", 1)
+			signer := -1
+			e.until("a validator has signed the block", func() bool {
+				if name := lucky.Load(); name != nil {
+					signer = slices.IndexFunc(e.machines, func(m *machine) bool {
+						return strings.HasPrefix(*name, fmt.Sprintf("h%012d.", m.marked()))
+					})
+				}
+				return signer >= 0
+			})
+			e.killPort()
+			for _, m := range e.machines {
+				e.Must(os.RemoveAll(m.Layout.NodeData(m.node)))
 			}
+			e.machines[place], e.machines[signer] = e.machines[signer], e.machines[place]
+			e.restore()
+			e.call()
+		})
+	}
+}
+
+// Every validator has signed the last block, so the watermarks show that the archive has lost its shards.
+func TestAMachineWhoseShardIsGoneRefusesARestoreWithoutItsBlock(t *testing.T) {
+	e := newEstate(t)
+	e.Stop("bank.node0", "port.relay-0")
+	height, m := saveHeavy(e.Operator, "last"), e.machines[0]
+	e.until("the first validator has signed the block", func() bool { return m.marked() >= height })
+	e.killPort()
+	e.Must(os.RemoveAll(m.Layout.NodeData(m.node)))
+	heads := objects(e.archive, fmt.Sprintf("port.recovery/*/b*/h%012d.%s", height, strings.Repeat("?", 16)))
+	kept := heads[slices.IndexFunc(heads, func(head string) bool { return !strings.HasSuffix(head, m.validator[:16]) })]
+	for _, path := range objects(e.archive, "port.recovery/*/b*/h*") {
+		if path != kept && filepath.Base(path) >= fmt.Sprintf("h%012d", height) {
+			e.Must(os.Remove(path))
 		}
-	})
-	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
-	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
-	w.Expect("call port/echo bank/echo "+strings.Repeat("x", heavyBytes)+" --detach --key cut --wait 1s", 1)
-	w.Until("a validator has signed the block", func() bool {
-		for _, node := range portNodes {
-			if name := lucky.Load(); name != nil && strings.HasPrefix(*name, fmt.Sprintf("h%012d.", w.marked(node))) {
-				return true
-			}
-		}
-		return false
-	})
-	w.destroy(true)
-	w.OK("restore", "port")
-	w.startPort()
-	w.Eventually("call port/echo bank/echo --key last --wait 5s", "executed", "index 2")
+	}
+	m.Expect("restore port --without bank", 1, "the watermark of "+m.node)
 }
 
 // marked reads the watermark of a node that runs.
-func (w *world) marked(node string) uint64 {
-	copied := filepath.Join(w.TempDir(), "watermark")
-	w.copy(w.Layout.Watermark(node), copied)
+func (m *machine) marked() uint64 {
+	content, err := os.ReadFile(m.Layout.Watermark(m.node))
+	copied := filepath.Join(m.TempDir(), "watermark")
+	m.Must(errors.Join(err, os.WriteFile(copied, content, 0o600)))
 	file, err := watermark.Open(vfs.Default, copied, false)
-	w.Must(err)
+	m.Must(err)
 	defer file.Close()
 	return file.Mark().Height
 }

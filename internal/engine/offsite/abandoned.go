@@ -19,19 +19,18 @@ import (
 // stopped, they never will. The zero value is none.
 type Abandoned struct {
 	Height uint64
-	// Signable has the commitment of each finished copy. Its validator may have signed it.
-	Signable []route.Hash
+	// signable has the commitment of each finished copy, by the name of its validator's gate.
+	signable map[string]route.Hash
 }
 
-// Excuse reports whether a block that a node has signed is this one. A finished copy excuses only one node, since more
-// signatures than copies show that the archive has lost some.
-func (a *Abandoned) Excuse(height uint64, commitment route.Hash) bool {
-	at := slices.Index(a.Signable, commitment)
-	if height != a.Height || at < 0 {
+// Excuses reports whether a block that a node has signed is this one, and its own copy is there. If that is gone, the
+// archive has lost what it had, and shows nothing.
+func (a Abandoned) Excuses(node *Openings, height uint64, commitment route.Hash) bool {
+	if height != a.Height || len(a.signable) == 0 {
 		return false
 	}
-	a.Signable = slices.Concat(a.Signable[:at], a.Signable[at+1:])
-	return true
+	noted, _ := node.change(func(*notes) {}) // Notes that cannot be read excuse nothing.
+	return slices.ContainsFunc(noted.Open, func(gate opening) bool { return a.signable[gate.Name] == commitment })
 }
 
 // refuting is how many seats must lack a copy of a block for one of them to be a sound member of any quorum.
@@ -50,7 +49,7 @@ type uploads struct {
 }
 
 func (w *walk) uploadsOf(height uint64) (uploads, error) {
-	found := uploads{Abandoned: Abandoned{Height: height}}
+	found := uploads{Abandoned: Abandoned{height, map[string]route.Hash{}}}
 	ofSeats, _, err := w.exhibits(height)
 	for _, x := range ofSeats {
 		c, err := w.open(x, height)
@@ -61,11 +60,11 @@ func (w *walk) uploadsOf(height uint64) (uploads, error) {
 		}
 		if isSilence(err) {
 			return found, err
-		} else if !isFinished || slices.Contains(found.finished, tagIn(x.Object)) {
+		} else if !isFinished {
 			continue
 		}
 		if found.finished = append(found.finished, tagIn(x.Object)); err == nil {
-			found.Signable = append(found.Signable, c.commitment)
+			found.signable[w.f.gatesPrefix()+tagIn(x.Object)] = c.commitment
 		}
 	}
 	return found, err

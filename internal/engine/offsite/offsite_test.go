@@ -138,6 +138,10 @@ func (h *history) checkpoint(signers int) {
 	}
 }
 
+func (r *Reader) Rebuild(path string, signed Signed) (Rebuilt, error) {
+	return r.RebuildThen(path, signed, func(Rebuilt, *store.Store) error { return nil })
+}
+
 func (h *history) wantRebuilt(marked *ledgerv1.Block, checkpoint uint64, value string) {
 	h.Helper()
 	reader, err := Read(h.Context(), *h.Site, attest.NewVerifiers(), []route.TrustRoot{h.root})

@@ -76,16 +76,27 @@ type rebuilding struct {
 // copy is then enough.
 type Signed func(height uint64, commitment route.Hash) bool
 
-// Rebuild makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
-func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure error) {
-	if err := r.chooseLineage(); err != nil {
+// RebuildThen makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
+// It lends the store before it closes that, since to open it again would read those blocks again.
+func (r *Reader) RebuildThen(path string, signed Signed, then func(Rebuilt, *store.Store) error) (Rebuilt, error) {
+	done, blocks, err := r.rebuildOpen(path, signed)
+	if err != nil {
 		return done, err
+	}
+	err = then(done, blocks)
+	return done, errors.Join(err, blocks.Close())
+}
+
+// rebuildOpen leaves the store open, unless it fails.
+func (r *Reader) rebuildOpen(path string, signed Signed) (done Rebuilt, blocks *store.Store, failure error) {
+	if err := r.chooseLineage(); err != nil {
+		return done, nil, err
 	}
 	var untraced error
 	for _, f := range r.lineage {
 		manifests, err := r.listing(f.name("c"))
 		if err != nil {
-			return done, err
+			return done, nil, err
 		}
 		for _, height := range slices.Backward(slices.Sorted(maps.Keys(manifests))) {
 			if f != r.lineage[0] && height > r.lineage[0].generation.Height {
@@ -95,22 +106,22 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 			}
 			c, root, err := r.provedCheckpoint(f, height, manifests[height], &untraced)
 			if err == nil {
-				done, err = r.rebuildFrom(path, c, root, signed)
+				done, blocks, err = r.rebuildFrom(path, c, root, signed)
 			}
 			if !archive.IsLoss(err) {
-				return done.after(failure), err
+				return done.after(failure), blocks, err
 			} else if c != nil || failure == nil {
 				failure = err
 			}
 		}
 	}
-	done, err := r.rebuildFrom(path, nil, r.roots[0], signed)
+	done, blocks, err := r.rebuildFrom(path, nil, r.roots[0], signed)
 	if archive.IsLoss(err) && r.owners.isShared() && len(r.owners.marks) == 0 {
 		err = fmt.Errorf("its marks are another ledger's, and were written with another key: %w", cmp.Or(failure, err))
 	} else if archive.IsLoss(err) {
 		err = cmp.Or(failure, err)
 	}
-	return done.after(failure), err
+	return done.after(failure), blocks, err
 }
 
 // Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt,
@@ -152,21 +163,31 @@ func (r Rebuilt) after(failure error) Rebuilt {
 }
 
 // rebuildFrom starts before the first block if it has no checkpoint.
-func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, signed Signed) (_ Rebuilt, err error) {
+func (r *Reader) rebuildFrom(
+	path string, c *checkpoint, root route.TrustRoot, signed Signed,
+) (_ Rebuilt, _ *store.Store, err error) {
 	b, done := &rebuilding{Reader: r, root: root}, Rebuilt{Generation: r.lineage[0].generation}
 	if c != nil {
 		b.last, done.Checkpoint = c.record, c.record.GetHeight()
 	}
 	if err := b.proveStart(); err != nil {
-		return done, err
+		return done, nil, err
 	}
 	if err := os.RemoveAll(path); err != nil {
-		return Rebuilt{}, err
+		return Rebuilt{}, nil, err
 	}
 	if b.blocks, err = store.Open(path, store.Options{FS: files.SyncedOnClose{FS: vfs.Default}}); err != nil {
-		return Rebuilt{}, err
+		return Rebuilt{}, nil, err
 	}
-	defer func() { err = errors.Join(err, b.blocks.Close()) }()
+	if done, err = b.fill(done, c, signed); err != nil {
+		return done, nil, errors.Join(err, b.blocks.Close())
+	}
+	return done, b.blocks, nil
+}
+
+// fill gives the empty store any checkpoint, and the blocks that follow.
+func (b *rebuilding) fill(done Rebuilt, c *checkpoint, signed Signed) (_ Rebuilt, err error) {
+	r := b.Reader
 	b.blocks.Share()
 	if c != nil {
 		if err := c.importInto(r.ctx, b.blocks); err != nil {

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/storage/erasure"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // shardedLedger is fenced, and has made one small block.
@@ -227,11 +228,17 @@ func TestTooFewShardsAreADoubtUnlessTheSeatsShowThatNoneWasAttested(t *testing.T
 		l := crash(c.isSpread)
 		c.then(l)
 		done, err := l.rebuild(l.read(l.root))
-		isExcused := done.Abandoned.Excuse(2, event.CommitmentOf(l.last))
-		if err != nil || done.Height != 1 || (done.Doubt != nil) != c.isDoubt || !c.isDoubt && !isExcused {
+		if err != nil || done.Height != 1 || (done.Doubt != nil) != c.isDoubt {
 			t.Errorf("with %s, it has rebuilt %+v: %v", name, done, err)
+		} else if !c.isDoubt && (!l.isExcused(done, 0) || l.isExcused(done, 2) || l.isExcused(done, 6)) {
+			t.Errorf("with %s, it excuses the wrong nodes: %+v", name, done)
 		}
 	}
+}
+
+// isExcused reports whether a seat may have signed the last block, though the rebuilt store lacks that.
+func (l *shardedLedger) isExcused(done Rebuilt, seat int) bool {
+	return done.Abandoned.Excuses(l.all[seat].state, l.last.GetHeight(), event.CommitmentOf(l.last))
 }
 
 // lastBlock is as a node that has restarted finds it in its store.
@@ -250,6 +257,24 @@ func TestARestartedValidatorFinishesAShardThatFitsTheOthers(t *testing.T) {
 	l.wantRebuilt(nil, 0, value)
 }
 
+func TestShardsAreOfTheSeatsThatAttestTheirBlock(t *testing.T) {
+	l := newShardedLedger(t, 4, false)
+	first := l.root
+	keys, root := newSeats(7)
+	l.stating = route.Claim{
+		Topic: route.RotationTopic, Network: "test", Ledger: "port", Height: 2, Value: root.Encode(),
+	}.Statement()
+	l.addBy(l.large(2), l.all[2:]...)
+	l.keys, l.root, l.stating, l.all = keys, root, nil, nil
+	for seat := range 3 {
+		l.all = append(l.all, l.validator(seat))
+	}
+	l.addBy(l.large(2), l.all...)
+	if done, err := l.rebuild(l.read(first)); err != nil || done.Doubt != nil || done.Height != 3 {
+		t.Errorf("it has rebuilt %+v: %v", done, err)
+	}
+}
+
 func TestAMachineThatJoinsARestoreIsExcusedAsTheFirstWas(t *testing.T) {
 	l := newShardedLedger(t, 4, false)
 	next := generation.Generation{Number: 1, Height: 1, Commitment: event.CommitmentOf(l.last)}
@@ -260,7 +285,7 @@ func TestAMachineThatJoinsARestoreIsExcusedAsTheFirstWas(t *testing.T) {
 	done, err := l.rebuild(r)
 	l.must(errors.Join(err, done.Doubt))
 	for node, want := range []bool{true, true, false} {
-		if done.Height != 1 || done.Abandoned.Excuse(2, event.CommitmentOf(l.last)) != want {
+		if done.Height != 1 || l.isExcused(done, node) != want {
 			t.Errorf("for node %d, it has rebuilt %+v", node, done)
 		}
 	}

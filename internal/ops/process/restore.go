@@ -183,14 +183,15 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 			return nil, err
 		}
 		defer signed.Close()
-		mark := signed.Mark()
-		if end.abandoned.Excuse(mark.Height, mark.Digest) {
-			mark, retracted[p] = signed.Previous(), signed
+		mark, givenUp := signed.Mark(), end.givenUp
+		gates := &offsite.Openings{Disk: vfs.Default, Dir: p.Layout.NodeState(p.Name)}
+		if end.abandoned.Excuses(gates, mark.Height, mark.Digest) {
+			mark, givenUp, retracted[p] = signed.Previous(), mark.Height, signed
 		}
 		if err := checkNotPast(p, mark.Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
-		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, end.givenUp))
+		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, givenUp))
 		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: mark})
 	}
 	// A proof says more than a trace, which may be of a false history.
@@ -283,7 +284,7 @@ type staged struct {
 	// archived says that it was rebuilt from the archive, and doubt is as rebuild gives it.
 	archived bool
 	doubt    error
-	// givenUp is zero, or the next block if it was begun, and is abandoned or the operator accepts its loss.
+	// givenUp is zero, or the next block if the archive shows that it was begun and the operator accepts its loss.
 	givenUp uint64
 	// abandoned is zero in a rehearsal, which stops no validator.
 	abandoned offsite.Abandoned
@@ -317,12 +318,11 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil && !r.rebuilt.kept {
 		r.end, err = comet.EndOf(cfg)
 	}
-	if s.End, s.doubt = r.end, r.rebuilt.Doubt; source.AcceptLoss && r.rebuilt.IsNextUnproved() {
+	if s.End, s.doubt = r.end, r.rebuilt.Doubt; !reader.isRehearsal() {
+		s.abandoned = r.rebuilt.Abandoned
+	}
+	if source.AcceptLoss && (r.rebuilt.IsNextUnproved() || s.abandoned.Height == s.Height+1) {
 		s.givenUp = s.Height + 1
-	} else if abandoned := r.rebuilt.Abandoned; len(abandoned.Signable) > 0 && !reader.isRehearsal() {
-		if s.abandoned = abandoned; abandoned.Height > s.Height {
-			s.givenUp = abandoned.Height
-		}
 	}
 	return s, err
 }

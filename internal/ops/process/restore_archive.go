@@ -126,22 +126,26 @@ func rebuild(
 func readWhole(
 	ctx context.Context, p *process, reader *offsite.Reader, dir string, signed offsite.Signed, options Source,
 ) (_ offsite.Rebuilt, next string, _ error) {
-	const mendOrAccept = mendArchive + "; only if that cannot be done, add --accept-loss"
-	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
-	switch {
-	case errors.Is(err, offsite.ErrWhichGeneration):
-		return rebuilt, "bring the latest network file and keys; if a rehearsal or a faulty node has made the later " +
-			"generation, name the true one by giving " + inGeneration + "GENERATION in place of a directory", err
-	case err != nil:
-		return rebuilt, mendArchive, err
-	// An order's validators have yet to take office, and it names those that it replaces.
-	case !rebuilt.Current && options.Order == nil:
-		return rebuilt, mendArchive, fmt.Errorf("it ends at block %d, before the validators that this machine knows "+
-			"took office or after they had left it", rebuilt.Height)
-	case rebuilt.IsDamaged() && !options.AcceptLoss:
-		return rebuilt, mendOrAccept, rebuilt.Doubt
+	next = mendArchive
+	path := filepath.Join(dir, filepath.Dir(storeLock))
+	rebuilt, err := reader.RebuildThen(path, signed, func(rebuilt offsite.Rebuilt, blocks *store.Store) error {
+		// An order's validators have yet to take office, and it names those that it replaces.
+		if !rebuilt.Current && options.Order == nil {
+			return fmt.Errorf("it ends at block %d, before the validators that this machine knows took office or "+
+				"after they had left it", rebuilt.Height)
+		}
+		if next += "; only if that cannot be done, add --accept-loss"; rebuilt.IsDamaged() && !options.AcceptLoss {
+			return rebuilt.Doubt
+		}
+		return withHistory(p, dir, blocks, func(past *history.History) error {
+			return joinHistory(ctx, p, past, blocks, reader, options)
+		})
+	})
+	if errors.Is(err, offsite.ErrWhichGeneration) {
+		next = "bring the latest network file and keys; if a rehearsal or a faulty node has made the later " +
+			"generation, name the true one by giving " + inGeneration + "GENERATION in place of a directory"
 	}
-	return rebuilt, mendOrAccept, joinHistory(ctx, p, dir, reader, options)
+	return rebuilt, next, err
 }
 
 // hasSpans reports whether the archive gives any old block of the ledger.
@@ -164,23 +168,18 @@ func knownRoots(p *process) ([]route.TrustRoot, error) {
 	return append(slices.Clone(origin.Roots), anchor.Root), err
 }
 
-// withHistory opens the blocks of a data directory that no node is using, with a node's archive.
-func withHistory(p *process, dir string, use func(*history.History, *store.Store) error) (err error) {
+// withHistory opens the history of a data directory that no node is using, with a node's archive.
+func withHistory(p *process, dir string, blocks *store.Store, use func(*history.History) error) error {
 	config, err := historyOf(p)
 	if err != nil {
 		return err
 	}
-	blocks, err := openBlocks(dir)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, blocks.Close()) }()
 	past, err := openIdle(p, config, dir, blocks)
 	if err != nil {
 		return err
 	}
 	defer past.Close()
-	return use(past, blocks)
+	return use(past)
 }
 
 func openIdle(p *process, config history.Config, dir string, blocks *store.Store) (*history.History, error) {

@@ -34,25 +34,25 @@ type joining struct {
 
 // joinHistory closes the gap before a checkpoint. It leaves to the archive the first spans, to which the copies can add
 // nothing, and stores the later blocks.
-func joinHistory(ctx context.Context, p *process, dir string, reader *offsite.Reader, options Source) error {
-	return withHistory(p, dir, func(past *history.History, blocks *store.Store) error {
-		_, last, found := blocks.Gap()
-		if !found {
-			return nil
-		}
-		j := &joining{
-			ctx: ctx, past: past, blocks: blocks, salvage: past.Salvage(ctx, reader.Records), options: options,
-		}
-		var err error
-		if j.succession, err = successionOf(p, blocks, j.rotations()); err != nil {
-			return err
-		}
-		spans, err := j.spansToLeave(last)
-		if err := cmp.Or(err, past.Cover(spans*catalog.SpanBlocks)); err != nil {
-			return err
-		}
-		return j.fill(catalog.FirstOf(spans), last)
-	})
+func joinHistory(
+	ctx context.Context, p *process, past *history.History, blocks *store.Store, reader *offsite.Reader, options Source,
+) error {
+	_, last, found := blocks.Gap()
+	if !found {
+		return nil
+	}
+	j := &joining{
+		ctx: ctx, past: past, blocks: blocks, salvage: past.Salvage(ctx, reader.Records), options: options,
+	}
+	var err error
+	if j.succession, err = successionOf(p, blocks, j.rotations()); err != nil {
+		return err
+	}
+	spans, err := j.spansToLeave(last)
+	if err := cmp.Or(err, past.Cover(spans*catalog.SpanBlocks)); err != nil {
+		return err
+	}
+	return j.fill(catalog.FirstOf(spans), last)
 }
 
 func successionOf(
