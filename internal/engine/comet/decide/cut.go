@@ -50,11 +50,12 @@ func (n *Node) isHeavy() bool { return partSlowdown*n.ballot.LastRun > n.cfg.Int
 func (n *Node) likelyProposer() Address {
 	b := n.ballot
 	level := n.others(func(p *peer) bool { return isSigning(p) && p.Height >= b.Height-2 })
+	late := n.latecomers()
 	for ahead := range int32(quorum.Faulty(len(b.Turns)) + 1) {
 		validator := n.proposer(n.round() + ahead)
 		turn, seated := n.turnOf[validator]
 		isPresent := seated && level[turn] || validator == n.self && n.signing
-		if isPresent && n.misses[validator].until < b.Height {
+		if isPresent && (!seated || !late[turn]) && n.misses[validator].until < b.Height {
 			return validator
 		}
 	}
