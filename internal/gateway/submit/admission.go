@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -55,6 +56,8 @@ type ticket struct {
 	later []way
 	// size is its most bytes in a batch, and weight what it counts for in the window.
 	size, weight int
+	// entered says that its flows count it, which they do not while it is in line.
+	entered bool
 }
 
 // A way is the flows that a call or a leg passes beyond its own ledger.
@@ -63,6 +66,9 @@ type way struct {
 	peer   *peerFlow
 	callee *remoteFlow
 }
+
+// flows may include nil.
+func (w way) flows() [2]*remoteFlow { return [...]*remoteFlow{w.callee, &w.peer.remoteFlow} }
 
 // ways yields one for each of a call's pairs.
 func (t *ticket) ways(yield func(way) bool) {
@@ -81,9 +87,10 @@ type admission struct {
 	held     Usage
 	services map[string]*Usage
 	resends  resends
-	// ledger is the flow of the held operations, and peers has that of the calls to each other ledger.
+	// ledger is the flow of the held operations that are in no line, and peers has that of the calls to each peer.
 	ledger flow
 	peers  map[string]*peerFlow
+	lines  lines
 	// refusals spares a flood the making of one for each call. It lasts for a block.
 	refusals map[*flow]*ferryv1.Failure
 	full     *ferryv1.Failure
@@ -92,7 +99,7 @@ type admission struct {
 func newAdmission(limits Limits) admission {
 	return admission{
 		limits: limits, resends: resends{}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
-		refusals: map[*flow]*ferryv1.Failure{},
+		refusals: map[*flow]*ferryv1.Failure{}, lines: lines{byEnd: map[lineEnds]*callLine{}},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
 			limits.Calls, limits.Bytes)),
@@ -117,6 +124,13 @@ func (a *admission) ticketFor(op *txn.Op, box *Mailbox, position uint64) ticket 
 		box: box, position: position, service: entryOf(a.services, op.Service),
 		size: size, weight: max(size, a.limits.stepBytes()),
 	}
+	a.route(op, &t)
+	return t
+}
+
+// route finds a call's ways as they are now.
+func (a *admission) route(op *txn.Op, t *ticket) {
+	t.way, t.later = way{}, nil
 	for to := range op.Callees {
 		if t.peer == nil {
 			t.way = a.wayTo(to)
@@ -124,7 +138,6 @@ func (a *admission) ticketFor(op *txn.Op, box *Mailbox, position uint64) ticket 
 			t.later = append(t.later, a.wayTo(to))
 		}
 	}
-	return t
 }
 
 func (a *admission) wayTo(to contract.Address) way {
@@ -132,35 +145,54 @@ func (a *admission) wayTo(to contract.Address) way {
 	return way{peer, peer.callees[to.Service]}
 }
 
-// admit returns a refusal, or else the ticket is owed a release.
-func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) *ferryv1.Failure {
+// admit returns a refusal, or else the ticket is owed a release. It copies the payload of a call that it takes. One
+// that waits for room is kept until its turn.
+func (a *admission) admit(
+	op *txn.Op, t *ticket, maxOpBytes int, now time.Time,
+) (waits bool, refusal *ferryv1.Failure) {
 	switch doubted := a.unheard.refusal(op); {
 	case a.outage != nil:
-		return a.outage
+		return false, a.outage
 	case doubted != nil:
-		return doubted
+		return false, doubted
 	case t.size > maxOpBytes:
 		failure := cause.Invalid("%d bytes is more than a transaction of this ledger holds", t.size)
 		failure.TooLarge = true
-		return failure
-	case !a.hasRoom(t):
-		a.ledger.trend.spilled++
-		return a.full
+		return false, failure
+	case !a.hasShare(t, tally{}):
+		a.ledger.spilled++
+		return false, a.full
 	case t.peer != nil:
-		if refusal := a.backpressure(op, t, now); refusal != nil {
-			return refusal
+		waits = a.mustWait(op, t, now)
+		if refusal := a.backpressure(op, t, waits, now); refusal != nil {
+			return false, refusal
 		}
+		op.Body, op.Terms = bytes.Clone(op.Body), bytes.Clone(op.Terms)
 	}
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, 1)
 	}
-	a.ledger.enter(t.size, now)
-	t.held = a.resends.hold(op, t)
-	for w := range t.ways {
-		w.peer.enter(t.size, now)
-		w.callee.enter(t.size, now)
+	if t.held = a.resends.hold(op, t); waits {
+		a.line(op, t, now)
+	} else {
+		a.enter(t, now)
 	}
-	return nil
+	return waits, nil
+}
+
+// enter counts an operation into its flows.
+func (a *admission) enter(t *ticket, now time.Time) {
+	t.entered = true
+	a.ledger.enter(1, now)
+	for w := range t.ways {
+		w.peer.begin(t.size, now)
+		w.callee.begin(t.size, now)
+	}
+}
+
+// atHome is by how much the ledger's own blocks have lately delayed a call and its receipt. A pause delays only one.
+func (a *admission) atHome() time.Duration {
+	return 2 * max(0, min(a.ledger.took, a.ledger.tookBefore)-a.limits.saving()-shortWait)
 }
 
 // lags reports whether any of a call's peers does.
@@ -174,59 +206,72 @@ func (a *admission) lags(t *ticket, now time.Time) bool {
 	return false
 }
 
-// backpressure offers a call to the ledger's flow and those of all its pairs, and returns the refusal of one that has
-// no credit for it. A timeout runs only from the call's block.
-func (a *admission) backpressure(op *txn.Op, t *ticket, now time.Time) (refusal *ferryv1.Failure) {
-	if limit := a.ledger.refuses(request{service: t.service, lags: a.lags(t, now)}, now, a.limits); limit > 0 {
-		return a.refusal(&a.ledger, limit)
+// backpressure returns the refusal of an overload that a call would add to, if there is one.
+func (a *admission) backpressure(op *txn.Op, t *ticket, waits bool, now time.Time) (refusal *ferryv1.Failure) {
+	if limit := a.ledger.refuses(t.service, a.ledger.open, a.ledger.open, a.lags(t, now), now); limit > 0 {
+		return a.overloaded(limit)
 	}
-	call := request{service: t.service, timeout: cmp.Or(op.Timeout, txn.DefaultTimeout)}
-	// A receipt waits for a block about as long as a call does.
-	call.atHome = 2 * a.ledger.delay(now, a.limits)
 	for to := range op.Callees {
 		w := a.wayTo(to)
-		if limit := w.peer.refuses(call, now, a.limits); limit > 0 {
-			refusal = a.refusal(&w.peer.flow, limit, to.Ledger)
-		} else if w.callee == nil {
-			continue
-		} else if limit := w.callee.refuses(call, now, a.limits); limit > 0 {
-			refusal = a.refusal(&w.callee.flow, limit, to.Ledger, to.Service)
+		for _, f := range w.flows() {
+			if f == nil {
+				continue
+			}
+			f.noteTimeout(timeoutOf(op), now)
+			if waits && f.refuses(t.service, f.open+f.inLine, f.inLine, false, now) > 0 {
+				return a.backedUp(f, w.peer, to)
+			}
+		}
+		// One peer's lines count twice, so that they leave the service room for its other peers.
+		if waits && !a.hasShare(t, tally{w.peer.inLine, w.peer.bytesInLine}) {
+			full := cmp.Or(w.lacksRoom(request{timeout: timeoutOf(op)}, now), &w.peer.remoteFlow)
+			full.spilled++
+			return a.backedUp(full, w.peer, to)
 		}
 	}
-	return refusal
+	return nil
 }
 
 // forgetIdle bounds the entries that are kept to spare an allocation for most calls, whatever names apps send.
 func (a *admission) forgetIdle() {
 	if len(a.services)+len(a.peers) > 2*a.held.calls+maxIdleNames {
 		maps.DeleteFunc(a.services, func(_ string, u *Usage) bool { return u.calls == 0 })
-		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.unsaved == 0 && p.heard.IsZero() })
+		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.unsaved+p.inLine == 0 && p.heard.IsZero() })
 	}
 }
 
-// hasRoom lets a service hold no more than is free. One that floods gets half, two get a third each, and
+// hasShare lets a service hold no more than is free. One that floods gets half, two get a third each, and
 // there is always room for a service that holds little.
 // A token of many services meets a bound of its own first, so that other tokens have room too.
-func (a *admission) hasRoom(t *ticket) bool {
+func (a *admission) hasShare(t *ticket, extra tally) bool {
 	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
 	service, token, all := t.service.like(t), t.box.token.like(t), a.held.like(t)
-	return service.calls+1 <= left(a.limits.Calls-all.calls, token.calls) &&
-		service.bytes+t.size <= left(a.limits.Bytes-all.bytes, token.bytes)
+	return service.calls+extra.calls+1 <= left(a.limits.Calls-all.calls, token.calls) &&
+		service.bytes+extra.bytes+t.size <= left(a.limits.Bytes-all.bytes, token.bytes)
 }
 
-// refusal explains the limit of a peer's flow or a callee's, or with no names that of the ledger's.
-func (a *admission) refusal(f *flow, limit int, names ...string) *ferryv1.Failure {
-	switch {
-	case a.refusals[f] != nil:
-	case len(names) == 0:
-		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, f.retryAfter(limit, a.limits), fmt.Sprintf(
-			"the ledger is overloaded: the limit is %d calls until their block", limit))
-	default:
-		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, f.retryAfter(limit, a.limits), fmt.Sprintf(
-			"%s is answering more slowly than it is called: the limit is %d calls on their way",
-			strings.Join(names, "/"), limit))
+// overloaded explains the limit of the ledger's own flow.
+func (a *admission) overloaded(limit int) *ferryv1.Failure {
+	f := &a.ledger
+	if a.refusals[f] == nil {
+		a.refusals[f] = cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, f.retryAfter(f.open-limit, a.limits),
+			fmt.Sprintf("the ledger is overloaded: the limit is %d calls until their block", limit))
 	}
 	return a.refusals[f]
+}
+
+// backedUp explains that the flow to a callee, or to all of its peer, has no room.
+func (a *admission) backedUp(f *remoteFlow, peer *peerFlow, to contract.Address) *ferryv1.Failure {
+	if a.refusals[&f.flow] == nil {
+		name := to.Ledger
+		if f != &peer.remoteFlow {
+			name += "/" + to.Service
+		}
+		a.refusals[&f.flow] = cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, f.retryAfter(f.inLine-f.most, a.limits),
+			fmt.Sprintf("%s is answering more slowly than it is called: the limit is %d calls on their way",
+				name, max(f.open, leastLimit)))
+	}
+	return a.refusals[&f.flow]
 }
 
 // release frees an answered operation's room.
@@ -234,35 +279,30 @@ func (a *admission) release(t *ticket, r *Reply) {
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, -1)
 	}
-	a.ledger.open--
 	a.resends.answer(t.held, *r)
+	if !t.entered {
+		return
+	}
+	a.ledger.open--
 	for w := range t.ways {
 		w.peer.answer(r.Code == event.Saved)
 		w.callee.answer(r.Code == event.Saved)
 	}
 }
 
-// surplus counts the held operations that came before the ledger was known to be overloaded, and would wait too long.
-func (a *admission) surplus(now time.Time) int {
-	limit := a.ledger.limit(now)
-	if limit == 0 {
-		return 0
-	}
-	return a.ledger.open - limit*5/4
-}
-
 // observe learns from a block, which gives this reading of the ledger's own flow.
 func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) error {
 	clear(a.refusals)
-	if own.passed > 0 {
-		a.ledger.read(now, own, a.limits)
+	if f := &a.ledger; own.passed > 0 && f.read(own, now) {
+		waiting := f.last.waiting
+		f.judge(&f.meter, load{f.open, waiting, f.open - waiting, waiting > 0, ledgerBurst}, now, a.limits)
 	}
 	for notice, err := range event.Notices(block.Notices) {
 		if err != nil {
 			return fmt.Errorf("notices of block %d: %w", block.Height, err)
 		}
 		if peer, granted, ok := notice.Grant(); ok {
-			entryOf(a.peers, peer).follow(granted, now)
+			entryOf(a.peers, peer).grant = granted
 		} else if notice.Kind == event.Backlog {
 			entryOf(a.peers, notice.Peer).hear(notice.Queue, now, a.limits)
 		}

@@ -27,8 +27,6 @@ type model struct {
 	now time.Time
 	// blockRoom and peerRoom are the calls that the ledger saves in a block, and that the peer answers.
 	blockRoom, peerRoom int
-	// slow says that the ledger's blocks take all of its time.
-	slow bool
 	// timeout is that of the calls, and granted what the peer grants in a second, if it states that.
 	timeout time.Duration
 	granted uint64
@@ -69,6 +67,13 @@ func newModel(t *testing.T) *model {
 	return m
 }
 
+// newHurried has calls whose timeouts a long queue would use up.
+func newHurried(t *testing.T) *model {
+	m := newModel(t)
+	m.timeout = 10 * time.Second
+	return m
+}
+
 func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
 
 func (m *model) offer(service, peer string, count int) {
@@ -78,14 +83,46 @@ func (m *model) offer(service, peer string, count int) {
 	}
 	for range count {
 		t := m.ticketFor(op, m.box, 0)
-		if failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
+		if waits, failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
 			m.refused[service]++
 			m.refusal = failure
-			continue
+		} else if !waits {
+			m.hold(op, t)
 		}
-		m.held = append(m.held, modelCall{ticket: t, op: op, admitted: m.now})
 	}
 	m.mostHeld = max(m.mostHeld, len(m.held))
+}
+
+func (m *model) hold(op *txn.Op, t ticket) {
+	m.held = append(m.held, modelCall{ticket: t, op: op, admitted: m.now})
+}
+
+// turnLines follows a block.
+func (m *model) turnLines() {
+	refuse := func(t *ticket, failure *ferryv1.Failure) {
+		for name, service := range m.services {
+			if service == t.service {
+				m.refused[name]++
+			}
+		}
+		m.refusal = failure
+		m.release(t, &Reply{Failure: failure})
+	}
+	if surplus := m.ledger.surplus(m.ledger.open, m.now); surplus > 0 {
+		var b backlog
+		for i, call := range m.held {
+			call.position = uint64(i)
+			b.push(line{[]txn.Op{{}}, []ticket{call.ticket}}, 0)
+		}
+		limit := m.ledger.limit(m.now)
+		for _, t := range b.shed(surplus, int(sparable(limit))) {
+			refuse(&t, m.overloaded(limit))
+			m.held[t.position].op = nil
+		}
+		m.held = slices.DeleteFunc(m.held, func(c modelCall) bool { return c.op == nil })
+	}
+	m.turn(m.now, m.hold, refuse)
+	m.shedLines(m.now, refuse)
 }
 
 // block ends a second.
@@ -104,10 +141,11 @@ func (m *model) block() {
 	}
 	m.onLink = m.onLink[carried:]
 	m.held = m.held[saved:]
-	own := reading{waiting: len(m.held), passed: saved, slow: m.slow}
+	own := reading{waiting: len(m.held), passed: saved}
 	if err := m.observe(&ledgerv1.Block{Notices: m.notices(passed)}, own, m.now); err != nil {
 		m.Fatal(err)
 	}
+	m.turnLines()
 }
 
 func (m *model) hasArrived(c modelCall) bool { return m.now.Sub(c.saved) >= m.way }
@@ -187,7 +225,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 		// The thin route has a few calls in a block.
 		for _, room := range []int{capacity, 3} {
 			for _, rate := range []int{room*11/10 + 1, room * 2, room * 10} {
-				m := newModel(t)
+				m := newHurried(t)
 				shorten(m, room)
 				m.run(10, room/2)
 				m.run(90, rate)
@@ -210,7 +248,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 }
 
 func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
-	m := newModel(t)
+	m := newHurried(t)
 	m.peerRoom = capacity
 	m.run(30, 2*capacity)
 	m.overtaking = true
@@ -223,7 +261,7 @@ func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
 
 func TestALimitOpensSoonAfterItsShortageEnds(t *testing.T) {
 	for name, shorten := range shortages {
-		m := newModel(t)
+		m := newHurried(t)
 		shorten(m, capacity)
 		m.run(10, capacity/2)
 		m.run(60, 3*capacity)
@@ -316,7 +354,7 @@ func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 1000 calls"},
 		"the peer":   {Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Message: "bank is answering more slowly"},
 	} {
-		m := newModel(t)
+		m := newHurried(t)
 		shortages[name](m, capacity)
 		m.run(10, capacity/2)
 		for range 60 {
@@ -333,7 +371,7 @@ func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 			t.Errorf("%s refused %d calls of the quiet service", name, m.refused["quiet"])
 		}
 		cancel := &txn.Op{Kind: txn.Cancel, Service: "busy", Key: "k"}
-		if failure := m.admit(cancel, new(m.ticketFor(cancel, m.box, 0)), maxBatchBytes, m.now); failure != nil {
+		if _, failure := m.admit(cancel, new(m.ticketFor(cancel, m.box, 0)), maxBatchBytes, m.now); failure != nil {
 			t.Errorf("%s refused a cancel: %v", name, failure)
 		}
 		m.reset()

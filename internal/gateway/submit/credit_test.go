@@ -33,11 +33,11 @@ func TestNoCallOfASurgeExpiresAtAPeerThatGrantsR30(t *testing.T) {
 }
 
 func TestABurstIsTakenAsFarAsItCanEndInTimeR30(t *testing.T) {
-	// The trip is 3 s, and a call may wait for half of the rest of its timeout.
-	for timeout, seconds := range map[time.Duration]int{13 * time.Second: 8, 43 * time.Second: 23} {
+	// A call may use two thirds of its timeout. The others wait in line.
+	for timeout, seconds := range map[time.Duration]int{12 * time.Second: 8, 42 * time.Second: 28} {
 		m := granting(t, timeout)
 		m.offer("busy", "bank", 100*capacity)
-		if taken := len(m.held); taken > seconds*capacity || taken < (seconds-1)*capacity {
+		if taken := len(m.held); taken > seconds*capacity || len(m.refused) > 0 || taken < (seconds-1)*capacity {
 			t.Errorf("with a timeout of %v, it took %d calls, want %d s of them", timeout, taken, seconds)
 		}
 	}

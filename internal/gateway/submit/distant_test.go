@@ -48,6 +48,7 @@ func (d *distant) carry(span time.Duration, rate float64, way time.Duration) {
 			d.Fatal(err)
 		}
 		d.held = nil
+		d.turnLines()
 	}
 }
 
@@ -105,15 +106,15 @@ func TestALimitEndsOnceCallsTakeUnderHalfOfTheirTimeoutR30(t *testing.T) {
 			d.carry(10*time.Second, rate, 600*time.Millisecond)
 			for way := time.Second; way <= 7*time.Second; way += time.Second / 2 {
 				d.carry(time.Second, 2*rate, way)
+				limited += d.peers["bank"].inLine
 			}
 			d.carry(10*time.Second, 2*rate, 3*time.Second)
-			limited += d.refused["busy"]
 			d.reset()
 			d.carry(30*time.Second, 2*rate, 3*time.Second)
-			refused += d.refused["busy"]
+			refused += d.refused["busy"] + d.peers["bank"].inLine
 		}
 		if limited == 0 || refused > 0 {
-			t.Errorf("at %v calls a second, %d were refused while they were late, and %d after", rate, limited, refused)
+			t.Errorf("at %v calls a second, %d waited while calls were late, and %d after", rate, limited, refused)
 		}
 	}
 }

@@ -12,7 +12,11 @@ import (
 // refusedOfWorker offers a worker so many calls in each second, and counts the refusals. The worker answers as many as
 // the list says. Its queue is stated from a given second on, and the route always carries other calls too.
 func refusedOfWorker(t *testing.T, rate, statedFrom int, answers []int) int {
-	m, open := newModel(t), 0
+	return offerWorker(newModel(t), rate, statedFrom, answers)
+}
+
+func offerWorker(m *model, rate, statedFrom int, answers []int) int {
+	open := 0
 	m.callee = "shop"
 	for second, most := range answers {
 		m.offer("till", "bank", rate)
@@ -30,8 +34,9 @@ func refusedOfWorker(t *testing.T, rate, statedFrom int, answers []int) int {
 		route := event.Notice{Kind: event.Backlog, Peer: "bank", Queue: event.Queue{Open: 4, Passed: q.Passed + 1}}
 		block.Notices = route.AppendTo(block.Notices)
 		if err := m.observe(&block, reading{}, m.now); err != nil {
-			t.Fatal(err)
+			m.Fatal(err)
 		}
+		m.turnLines()
 	}
 	return m.refused["till"]
 }
@@ -67,8 +72,9 @@ func TestAWorkerThatStaysSlowIsLimitedWithinTenSecondsR8(t *testing.T) {
 	for _, rate := range []int{6, 600} {
 		for _, statedFrom := range []int{0, 20} {
 			answers := slices.Concat(slices.Repeat([]int{rate}, 20), slices.Repeat([]int{rate / 6}, 10))
-			if refusedOfWorker(t, rate, statedFrom, answers) == 0 {
-				t.Errorf("at %d calls a second, stated from %d s, none was refused", rate, statedFrom)
+			m := newHurried(t)
+			if offerWorker(m, rate, statedFrom, answers)+m.peers["bank"].inLine < rate {
+				t.Errorf("at %d calls a second, stated from %d s, it still saves them", rate, statedFrom)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func TestADealCountsInTheFlowsOfEachLegInAnyOrderR8(t *testing.T) {
 	legs := []contract.Leg{{To: txn.AddressOf("bank/desk")}, {To: txn.AddressOf("customs/desk")}}
 	for range 2 {
-		m, deal := newModel(t), &txn.Op{Kind: txn.Send, Service: "busy"}
+		m, deal := newHurried(t), &txn.Op{Kind: txn.Send, Service: "busy"}
 		slices.Reverse(legs)
 		deal.SetLegs(legs)
 		unsaved := func() [2]int {
@@ -20,7 +20,7 @@ func TestADealCountsInTheFlowsOfEachLegInAnyOrderR8(t *testing.T) {
 		}
 
 		held := m.ticketFor(deal, m.box, 0)
-		if refusal := m.admit(deal, &held, 1<<20, m.now); refusal != nil || unsaved() != [2]int{1, 1} {
+		if _, refusal := m.admit(deal, &held, 1<<20, m.now); refusal != nil || unsaved() != [2]int{1, 1} {
 			t.Errorf("a deal with %v counts as %v: %v", legs, unsaved(), refusal)
 		}
 		if m.release(&held, &Reply{}); unsaved() != [2]int{} {
@@ -32,7 +32,7 @@ func TestADealCountsInTheFlowsOfEachLegInAnyOrderR8(t *testing.T) {
 		m.spread("s", 30, 3*capacity, 20)
 		m.offer("busy", "bank", 3*capacity)
 		held = m.ticketFor(deal, m.box, 0)
-		if refusal := m.admit(deal, &held, 1<<20, m.now); refusal.GetCause() != ferryv1.Cause_CAUSE_BACKPRESSURE {
+		if _, refusal := m.admit(deal, &held, 1<<20, m.now); refusal.GetCause() != ferryv1.Cause_CAUSE_BACKPRESSURE {
 			t.Errorf("while bank is overloaded, a deal with %v gets %v", legs, refusal)
 		}
 	}

@@ -36,7 +36,7 @@ func (l Limits) lateAfter() time.Duration { return max(l.Interval, leastBlock) +
 // tolerated is the wait that an overloaded flow keeps.
 func (l Limits) tolerated() time.Duration { return max(toleratedWait, l.Interval*3/2) }
 
-// longWait is the shortest queue that can be an overload.
+// longWait is the least that a call may wait for room, and the most that a refusal advises its app to wait.
 func (l Limits) longWait() time.Duration { return l.tolerated() + burstWait }
 
 // Admission.
@@ -54,45 +54,43 @@ const (
 	// refusalGap is the longest that a stream's refusal waits to share a response with others.
 	refusalGap = 100 * time.Millisecond
 
-	// toleratedWait is the queue that an overloaded flow keeps, and one under shortWait counts as none.
+	// answerPatience is how long apps wait for a call to be saved before they try another gateway.
+	answerPatience = 10 * time.Second
+	// The calls to a peer may outrun it for so long and still be a burst. The ledger's own hold up all its services.
+	peerBurst, ledgerBurst = 7500 * time.Millisecond, 6 * time.Second
+	// A call with a longTimeout is saved at once while its peer is on time or silent.
+	longTimeout = time.Minute
+	// toleratedWait is the queue that an overloaded flow keeps.
 	toleratedWait = 1500 * time.Millisecond
-	shortWait     = 500 * time.Millisecond
+	burstWait     = 3500 * time.Millisecond
 	// longestSpacing bounds what slow blocks add to that.
 	longestSpacing = 4 * time.Second
 	// leastBlock stands in for a shorter interval, which one sync could fill. A period is about one such block.
 	leastBlock  = time.Second
 	leastPeriod = leastBlock * 3 / 4
-	// A queue is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
-	growthToLimit = 4
-	burstWait     = 3500 * time.Millisecond
-	// One that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
+	// A queue of under shortWait counts as none.
+	shortWait = 500 * time.Millisecond
+	// A queue that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
 	standingParts = 16
-	// calleeMemory is how long an idle callee keeps its flow.
-	calleeMemory = time.Minute
-	// Each period moves a flow's trip by one of these parts.
-	quickParts, slowParts = 3, 16
-	// grantMemory is the time in which a grant falls by two thirds at most.
-	grantMemory = 10 * time.Second
-	// widening is slow enough for a worker to say that it is swamped again before its slowest pairs expire.
-	widening = 20 * time.Second
+	// These say how long a flow remembers its pace and its shortest timeout, and a route a callee that it has named.
+	statedMemory  = 4 * time.Second
+	paceMemory    = 3 * time.Second
+	timeoutMemory = 30 * time.Second
+	calleeMemory  = time.Minute
 	// A flow knows the size of about so many calls.
 	sizedCalls = 64
 	// A flow notes when its calls came at most so often, and at most once in this part of the oldest one's age.
 	markGap, markParts = 50 * time.Millisecond, 32
-	// A flow is flooded if it refuses more than this part of what it passes.
-	floodParts = 2
-	// A call that may wait for so long is saved through an outage, whatever the grant.
-	longPatience = 30 * time.Second
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
 	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
-	// So few calls tell nothing of a pace. Their queue is long only once it has lasted for a long wait.
+	// A flow that is on time has room for so many calls, though nothing is known of it.
 	fewCalls = 64
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
 	rareCalls = 2
-	// A flow that has passed no call for so many stays has no limit.
-	silentStays = 4
+	// A flow is silent once it has passed no call for so many of its periods.
+	silentSpans = 4
 )
 
 // The queue.

@@ -9,25 +9,22 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 )
 
-// A peerFlow is the calls to one peer, from admission until their receipt. The ledger's blocks give its readings, and
-// count the saved calls of all gateways and handlers.
+// A peerFlow is the calls to one peer.
 type peerFlow struct {
 	remoteFlow
 	// callees has the workers and slow services that the peer counts apart, which must not hold up the others (P5).
 	callees map[string]*remoteFlow
+	// inLineFor counts the calls in line for each service, and bytesInLine is the size of them all.
+	inLineFor   map[string]int
+	bytesInLine int
 }
 
-type remoteFlow struct {
-	flow
-	// unsaved is the part of the open calls that no block has counted yet.
-	unsaved int
-}
-
-// enter counts a call in. A nil flow counts nothing.
-func (f *remoteFlow) enter(size int, now time.Time) {
+// begin counts a call in. A nil flow counts nothing.
+func (f *remoteFlow) begin(size int, now time.Time) {
 	if f != nil {
-		f.flow.enter(size, now)
+		f.enter(1, now)
 		f.unsaved++
+		f.callBytes += (float64(size) - f.callBytes) / float64(min(f.ages.entered, sizedCalls))
 	}
 }
 
@@ -45,16 +42,16 @@ func (f *remoteFlow) answer(saved bool) {
 // may be an outage, distance or an overload which the peer has been too slow to state, so it refuses no call by itself.
 // But a ledger that is overloaded does better to spend its blocks on other peers.
 func (f *remoteFlow) lags(least int, limits Limits) bool {
-	return !f.heard.IsZero() && f.open-f.unsaved > max(least, f.pace.passing(2*limits.longWait()))
+	return !f.heard.IsZero() && f.open-f.unsaved > max(least, f.passing(2*limits.longWait()))
 }
 
 func (f *remoteFlow) hear(q event.Queue, now time.Time, limits Limits) {
 	open := int(q.Open) + f.unsaved
 	if others := open + int(q.Passed) - f.open; others > 0 {
-		f.line.enter(others, now)
+		f.ages.enter(others, now)
 	}
 	f.open = open
-	f.read(now, reading{waiting: int(q.Waiting), passed: int(q.Passed)}, limits)
+	f.take(reading{waiting: int(q.Waiting), passed: int(q.Passed)}, now, limits)
 }
 
 // hear takes one of a block's notices. That of the whole route comes after those of its callees.
@@ -64,37 +61,42 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 			p.callees = map[string]*remoteFlow{}
 		}
 		callee := entryOf(p.callees, q.Callee)
-		if callee.heard.IsZero() {
-			// Until a callee is named, its calls are the route's.
-			callee.usual, callee.keptUp, callee.trip = p.usual, now, p.trip
-		}
-		callee.grant = p.grant
-		callee.hear(q, now, limits)
+		callee.inLine, callee.named = p.inLineFor[q.Callee], now
+		p.tell(callee, q, now, limits)
 		return
 	}
 	p.remoteFlow.hear(q, now, limits)
 	maps.DeleteFunc(p.callees, func(_ string, callee *remoteFlow) bool {
-		unnamed := !callee.heard.Equal(now)
-		if unnamed {
-			callee.grant, callee.keptUp = p.grant, now
-			callee.hear(event.Queue{}, now, limits)
+		// A callee that the peer does not name holds no calls, so it passes whatever the route does.
+		if !callee.named.Equal(now) {
+			p.tell(callee, event.Queue{Passed: q.Passed}, now, limits)
 		}
-		return unnamed && callee.unsaved == 0 && now.Sub(callee.moved) > calleeMemory
+		return callee.unsaved == 0 && now.Sub(callee.named) > calleeMemory
 	})
+}
+
+// tell gives a callee a notice. Its calls go the route's way first.
+func (p *peerFlow) tell(callee *remoteFlow, q event.Queue, now time.Time, limits Limits) {
+	callee.hear(q, now, limits)
+	callee.grant, callee.trip = p.grant, max(callee.trip, p.trip)
 }
 
 // countOutcomes takes a block's ended calls out of the flows that its notices, which were heard at the same time, have
 // left out. A block gives no notice of a flow with only a few calls, so nothing else tells of the last ones.
+// The outcomes also show a flow that is behind what timeouts other gateways' calls have.
 func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
-	if len(block.Outcomes) == 0 || !a.hasUntold(now) {
+	if len(block.Outcomes) == 0 || !a.needsOutcomes(now) {
 		return nil
 	}
 	ended := map[*remoteFlow]int{}
-	end := func(at event.Place) {
+	end := func(at event.Place, timeout time.Duration) {
 		if peer := a.peers[at.Peer]; peer != nil {
 			for _, f := range [...]*remoteFlow{&peer.remoteFlow, peer.callees[at.Pair.To]} {
 				if f.isUntold(now) {
 					ended[f]++
+				}
+				if timeout > 0 {
+					f.noteTimeout(timeout, now)
 				}
 			}
 		}
@@ -103,25 +105,26 @@ func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
 		if err != nil {
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}
-		end(outcome.Place)
+		timeout := time.Duration(outcome.TimeoutMs) * time.Millisecond
+		end(outcome.Place, timeout)
 		for leg := 1; outcome.Deal != nil && leg < len(outcome.Deal.Legs); leg++ {
-			end(outcome.Deal.Place(leg))
+			end(outcome.Deal.Place(leg), timeout)
 		}
 	}
 	for f, calls := range ended {
 		f.open = max(f.unsaved, f.open-calls)
 		// A call may end with no word from the peer, so this is a reading only if too few are left to be a queue.
 		if f.open-f.unsaved <= leastLimit/2 {
-			f.read(now, reading{passed: calls}, a.limits)
+			f.take(reading{passed: calls}, now, a.limits)
 		}
 	}
 	return nil
 }
 
-// hasUntold spares most blocks of a busy ledger a pass over their outcomes.
-func (a *admission) hasUntold(now time.Time) bool {
+// needsOutcomes spares most blocks of a busy ledger a pass over their outcomes.
+func (a *admission) needsOutcomes(now time.Time) bool {
 	for _, peer := range a.peers {
-		if peer.isUntold(now) {
+		if peer.isUntold(now) || peer.behind && peer.open > 0 {
 			return true
 		}
 		for _, callee := range peer.callees {

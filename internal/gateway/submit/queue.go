@@ -31,6 +31,14 @@ func (q *queue) aim(now time.Time) aim { return aim{now, q.plan.Next(now)} }
 
 func (q *queue) isBacklogged() bool { return q.backlog.weight > 0 }
 
+func (q *queue) add(op *txn.Op, t ticket, now time.Time) {
+	if len(q.holding.ops) == 0 {
+		q.heldSince = now
+	}
+	q.holding.add(op, t)
+	q.bytes += t.size
+}
+
 func (q *queue) hold(now time.Time) time.Duration {
 	if hold, known := q.plan.Hold(now, guard); known {
 		return max(hold, min(q.plan.Lead/8, leadGap))

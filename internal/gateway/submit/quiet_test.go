@@ -11,6 +11,7 @@ func TestARareCallIsSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
 		m := newModel(t)
+		m.timeout = 50 * time.Second
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 400 {
@@ -35,6 +36,7 @@ func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 	const room = 10
 	for name, shorten := range shortages {
 		m := newModel(t)
+		m.timeout = 50 * time.Second
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {
@@ -57,6 +59,7 @@ func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
 		m := newModel(t)
+		m.timeout = 50 * time.Second
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {

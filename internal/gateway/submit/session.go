@@ -71,6 +71,7 @@ func (s *Submitter) sign() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.queue.aim(time.Now())
+	s.turnLines(now.signed)
 	s.queue.window.ran(s.session.first, now.signed, s.queue.isBacklogged())
 	taken := s.queue.take(now, s.spare)
 	batchOps := s.batchOps
@@ -186,7 +187,6 @@ func (s *Submitter) hear(res *ledgerv1.SubmitResponse, sent time.Time) (done, ad
 	}
 	if res.NextSequence < s.session.next {
 		s.metrics.rewinds.Inc()
-		s.admission.ledger.lost = now
 	}
 	done, advanced = res.NextSequence >= s.session.end(), res.NextSequence > s.session.next
 	s.session.next = res.NextSequence

@@ -16,7 +16,7 @@ func TestAQuietServicesWaitingCallsAreNotShedR8(t *testing.T) {
 	s.Add(box, 1000, sends("busy", 500, 0))
 	s.Add(box, 1500, sends("quiet", 30, 0))
 	s.queue.backlog.push(s.queue.holding, 0)
-	s.admission.ledger = flow{open: 1530, moved: now, jammed: true, stay: time.Hour, most: 200}
+	s.admission.ledger = flow{meter{open: 1530, moved: now}, overload{most: 200}}
 
 	if err := s.Settle(&ledgerv1.Block{Height: 1}, nil); err != nil {
 		t.Fatal(err)

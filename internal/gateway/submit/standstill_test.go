@@ -23,9 +23,8 @@ type sound struct {
 	sending   int
 	returning []time.Time
 	home      time.Duration
-	// crowded is when the peer last left calls waiting, and busy what the source's next block will say of its time.
+	// crowded is when the peer last left calls waiting.
 	crowded time.Time
-	busy    time.Duration
 }
 
 // A standstill names the parts that do not move.
@@ -45,7 +44,7 @@ func (s *sound) carry(span time.Duration, rate float64, still standstill) {
 		if s.now = s.now.Add(fastBlock); !still.peer {
 			s.decide()
 		}
-		if s.busy += fastBlock; !still.source {
+		if !still.source {
 			s.save()
 		}
 	}
@@ -72,9 +71,6 @@ func (s *sound) save() {
 		back++
 	}
 	block, own := &ledgerv1.Block{}, reading{passed: saved}
-	// A block that stood still says that it took all of that time.
-	utmost := throughput{float64(saved), s.busy.Seconds()}
-	own.slow = s.busy > time.Second && saved >= tellingSteps && s.ledger.open > utmost.passing(5*time.Second)
 	for _, call := range s.held[:saved] {
 		s.release(&call.ticket, &Reply{Code: event.Saved})
 		call.saved = s.now
@@ -102,7 +98,8 @@ func (s *sound) save() {
 	if err := cmp.Or(s.observe(block, own, s.now), s.countOutcomes(block, s.now)); err != nil {
 		s.Fatal(err)
 	}
-	s.held, s.returning, s.busy = s.held[saved:], s.returning[back:], 0
+	s.held, s.returning = s.held[saved:], s.returning[back:]
+	s.turnLines()
 }
 
 func TestAHostThatStandsStillForAFewSecondsHasNothingRefusedR30(t *testing.T) {

@@ -29,7 +29,7 @@ func TestAStarvedLedgersGatewayKeepsNoMoreThanItsClientsWaitFor(t *testing.T) {
 		}
 		m.run(1, offered)
 	}
-	kept := m.ledger.open - m.surplus(m.now)
+	kept := m.ledger.open - m.ledger.surplus(m.ledger.open, m.now)
 	if took := m.now.Sub(began); took > patience || kept > capacity*int(patience/time.Second) {
 		t.Errorf("after %v it refused all but %d calls, which take its ledger %d s", took, kept, kept/capacity)
 	}
@@ -38,19 +38,6 @@ func TestAStarvedLedgersGatewayKeepsNoMoreThanItsClientsWaitFor(t *testing.T) {
 		wrong = fmt.Errorf("it came to hold %d calls, which take its ledger %d s", m.mostHeld, m.mostHeld/capacity)
 	}
 	openbug.Shows(t, "The first seconds of a surge are saved, and may expire", wrong)
-}
-
-func TestOneSlowBlockLimitsASurgeButNotWhatAPauseLeftR8(t *testing.T) {
-	for offered, limited := range map[int]bool{capacity / 2: false, 5 * capacity: true} {
-		m := newModel(t)
-		m.run(10, capacity/2)
-		m.blockRoom, m.slow = capacity/2, true
-		m.offer("busy", "bank", 9*offered)
-		m.now = m.now.Add(9 * time.Second)
-		if m.run(1, offered); m.ledger.limit(m.now) > 0 != limited {
-			t.Errorf("offered %d a second, it has a limit of %d", offered, m.ledger.limit(m.now))
-		}
-	}
 }
 
 func TestALimitDoesNotChokeALedgerWhoseBlocksAreSlowAnywayR8(t *testing.T) {
@@ -92,7 +79,7 @@ func TestNothingIsRefusedWhileBlocksTakeAllThatReachesThemR8(t *testing.T) {
 func TestALimitFromOneBlocksSpeedFollowsTheLedgerDownR8(t *testing.T) {
 	m := newModel(t)
 	m.run(10, capacity/2)
-	m.blockRoom, m.slow = 2*capacity, true
+	m.blockRoom = 2 * capacity
 	m.run(1, 50*capacity)
 	m.blockRoom = capacity / 4
 	m.run(10, 50*capacity)

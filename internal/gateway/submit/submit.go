@@ -6,11 +6,10 @@
 //   - A batch is signed once, with the next sequence of a random session, and only those bytes are ever
 //     resubmitted. So it runs at most once, and after all that the gateway signed before it.
 //   - What it holds is bounded in calls and bytes, and no service may hold more than is still free.
-//   - Tokens and services take turns for the ledger's room. One service's operations stay in order.
+//   - Tokens and services take turns for the ledger's room. One pair's calls stay in order.
 package submit
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -138,31 +137,39 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 	}
 	var refusals []Reply
 	s.mu.Lock()
-	q, now := &s.queue, time.Now()
-	wasEmpty := len(q.holding.ops) == 0
-	if wasEmpty {
-		q.heldSince = now
-	}
+	a, q, now := &s.admission, &s.queue, time.Now()
+	wasEmpty, hadLines := len(q.holding.ops) == 0, len(a.lines.ring) > 0
 	q.holding.tickets = slices.Grow(q.holding.tickets, len(entries))
 	for i := range entries {
 		var t ticket
-		op, failure, position := &entries[i].Op, entries[i].Failure, first+uint64(i)
-		if a := &s.admission; failure == nil {
+		op, failure, position, waits := &entries[i].Op, entries[i].Failure, first+uint64(i), false
+		if failure == nil {
 			if t = a.ticketFor(op, box, position); a.outage == nil && a.resends.join(op, &t) {
 				continue
 			}
-			failure = a.admit(op, &t, s.batchBytes, now)
+			waits, failure = a.admit(op, &t, s.batchBytes, now)
 		}
 		if failure != nil {
 			refusals = append(refusals, Reply{Position: position, Failure: failure})
-			continue
+		} else if !waits {
+			q.add(op, t, now)
 		}
-		if op.Kind == txn.Send {
-			op.Body, op.Terms = bytes.Clone(op.Body), bytes.Clone(op.Terms)
-		}
-		q.holding.add(op, t)
-		q.bytes += t.size
 	}
+	if !hadLines && len(a.lines.ring) > 0 {
+		s.Prompt()
+	}
+	s.noteHeld(wasEmpty, now)
+	s.mu.Unlock()
+	if len(refusals) > 0 {
+		s.metrics.refusedByGateway.Add(float64(len(refusals)))
+		box.putRefusals(refusals, now)
+	}
+	return len(refusals)
+}
+
+// noteHeld follows additions to the queue.
+func (s *Submitter) noteHeld(wasEmpty bool, now time.Time) {
+	q := &s.queue
 	full := len(q.holding.ops) >= s.batchOps || q.bytes >= s.batchBytes
 	if full {
 		q.due = now
@@ -170,12 +177,18 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 	if full || wasEmpty {
 		s.setAlarm()
 	}
-	s.mu.Unlock()
-	if len(refusals) > 0 {
-		s.metrics.refusedByGateway.Add(float64(len(refusals)))
-		box.putRefusals(refusals, now)
+}
+
+// turnLines queues the calls that have got room at their peers, and refuses those that will get none in time.
+func (s *Submitter) turnLines(now time.Time) {
+	if len(s.admission.lines.ring) == 0 {
+		return
 	}
-	return len(refusals)
+	wasEmpty := len(s.queue.holding.ops) == 0
+	refuse := func(t *ticket, failure *ferryv1.Failure) { s.fail([]ticket{*t}, failure, s.metrics.refusedByGateway) }
+	s.admission.turn(now, func(op *txn.Op, t ticket) { s.queue.add(op, t, now) }, refuse)
+	s.admission.shedLines(now, refuse)
+	s.noteHeld(wasEmpty, now)
 }
 
 func (s *Submitter) setAlarm() {
@@ -209,6 +222,8 @@ func (s *Submitter) Run(ctx context.Context) {
 		switch {
 		case s.queue.isBacklogged():
 			s.polling = time.Now().Add(max(s.cfg.Limits.Interval/pollsPerBlock, linger))
+		case len(s.admission.lines.ring) > 0:
+			s.polling = time.Now().Add(firstProbe)
 		case len(s.session.open) > 0:
 			s.polling = time.Now().Add(probe)
 		default:
@@ -267,9 +282,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.queue.learnLead(first, last)
 	own := reading{waiting: s.waiting(now), passed: answered}
 	if s.isStrained() && (block.Steps >= tellingSteps || answered >= tellingSteps) {
-		// Only the block's own work shows what the ledger can do. Its lateness may be a pause, or a crowded machine's.
-		utmost := throughput{max(float64(block.Steps)/sourceSteps, float64(answered)), s.queue.window.busy.Seconds()}
-		s.strained, own.slow = now, s.admission.ledger.open > utmost.passing(s.cfg.Limits.longWait())
+		s.strained = now
 	}
 	if err := s.admission.observe(block, own, now); err != nil {
 		return err
@@ -277,11 +290,12 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	if err := s.admission.countOutcomes(block, now); err != nil {
 		return err
 	}
-	if surplus := s.admission.surplus(now); surplus > 0 {
-		limit := s.admission.ledger.limit(now)
-		shed := s.queue.backlog.shed(surplus, int(sparable(limit)))
-		s.fail(shed, s.admission.refusal(&s.admission.ledger, limit), s.metrics.refusedByGateway)
+	if a := &s.admission; a.ledger.surplus(a.ledger.open, now) > 0 {
+		limit := a.ledger.limit(now)
+		shed := s.queue.backlog.shed(a.ledger.surplus(a.ledger.open, now), int(sparable(limit)))
+		s.fail(shed, a.overloaded(limit), s.metrics.refusedByGateway)
 	}
+	s.turnLines(now)
 	return nil
 }
 

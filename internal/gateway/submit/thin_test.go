@@ -24,11 +24,12 @@ func (m *model) thinBlock(notices ...byte) {
 	if err := cmp.Or(m.observe(block, reading{passed: len(m.sent)}, m.now), m.countOutcomes(block, m.now)); err != nil {
 		m.Fatal(err)
 	}
+	m.turnLines()
 }
 
 func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 	for _, callee := range []string{"any", "slow"} {
-		m := newModel(t)
+		m := newHurried(t)
 		m.callee, m.peerRoom = callee, 3
 		if m.run(30, 6); len(m.refused) == 0 {
 			t.Fatalf("%s has no limit", callee)
@@ -53,7 +54,7 @@ func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 
 // A receipt that says Pending makes no outcome, so its block gives a notice however few calls there are.
 func TestALimitEndsWithAQueueWhoseLastCallsAreDeferred(t *testing.T) {
-	m := newModel(t)
+	m := newHurried(t)
 	m.callee, m.peerRoom = "slow", 3
 	if m.run(30, 6); len(m.refused) == 0 {
 		t.Fatal("the callee has no limit")

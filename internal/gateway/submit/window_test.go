@@ -85,7 +85,7 @@ func (l *slotLedger) SubmitWithin(
 	return res, nil
 }
 
-// block makes one. A call's timeout is the time at which its app sent it.
+// block makes one. A call's timeout is an hour more than the time at which its app sent it.
 func (l *slotLedger) block(height int, s *Submitter) {
 	l.mu.Lock()
 	var results []byte
@@ -96,8 +96,9 @@ func (l *slotLedger) block(height int, s *Submitter) {
 		}
 		l.ran[height] += len(a.Ops)
 		for _, op := range a.Ops {
-			l.longestWait = max(l.longestWait, time.Since(l.start)-op.Timeout)
-			l.late[op.Service] = append(l.late[op.Service], height-1-int((op.Timeout+l.forwarding)/time.Second))
+			sent := op.Timeout - time.Hour
+			l.longestWait = max(l.longestWait, time.Since(l.start)-sent)
+			l.late[op.Service] = append(l.late[op.Service], height-1-int((sent+l.forwarding)/time.Second))
 		}
 		answer := event.BatchResult{Session: a.Session, Sequence: a.Sequence, Results: make([]event.Result, len(a.Ops))}
 		for i := range answer.Results {
@@ -147,7 +148,7 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 			load(tick, func(box *Mailbox, service string, count int) {
 				entries := sends(service, count, 1)
 				for i := range entries {
-					entries[i].Op.Timeout = time.Since(l.start) + time.Millisecond
+					entries[i].Op.Timeout = time.Hour + time.Since(l.start) + time.Millisecond
 				}
 				s.Add(box, uint64(len(l.sent)), entries)
 				l.sent = append(l.sent, slices.Repeat([]time.Time{time.Now()}, count)...)

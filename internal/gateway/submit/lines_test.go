@@ -1,0 +1,103 @@
+package submit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Calls and deals with any timeouts go to peers that have room now and then.
+func TestEachCallLeavesItsLinesOnceAndInItsPairsOrderR8(t *testing.T) {
+	peers := []string{"bank", "customs", "port"}
+	timeouts := []time.Duration{time.Second, 10 * time.Second, time.Hour}
+	for seed := range uint64(20) {
+		m, random := newModel(t), rand.New(rand.NewPCG(seed, 0))
+		last, answered, waited := map[lineEnds]uint64{}, map[uint64]int{}, 0
+		let := func(op *txn.Op, t ticket) {
+			for to := range op.Callees {
+				if pair := (lineEnds{t.service, to}); last[pair] > t.position {
+					m.Fatalf("with seed %d, call %d to %v left after %d", seed, t.position, to, last[pair])
+				} else {
+					last[pair] = t.position
+				}
+			}
+			answered[t.position]++
+			m.release(&t, &Reply{Code: event.Saved})
+		}
+		refuse := func(t *ticket, failure *ferryv1.Failure) {
+			answered[t.position]++
+			m.release(t, &Reply{Failure: failure})
+		}
+		const calls = 3000
+		for position := uint64(1); position <= calls || len(m.lines.ring) > 0; position++ {
+			op := &txn.Op{Kind: txn.Send, Service: fmt.Sprint("s", random.IntN(2)), Timeout: timeouts[random.IntN(3)]}
+			order := random.Perm(len(peers))
+			if op.Peer = txn.AddressOf(peers[order[0]] + "/desk"); random.IntN(4) == 0 {
+				op.SetLegs([]contract.Leg{{To: op.Peer}, {To: txn.AddressOf(peers[order[1]] + "/desk")}})
+			}
+			if t := m.ticketFor(op, m.box, position); position > calls {
+				m.now = m.now.Add(time.Second)
+			} else if waits, failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
+				answered[position]++
+			} else if waits {
+				waited++
+			} else {
+				let(op, t)
+			}
+			if m.now = m.now.Add(20 * time.Millisecond); position%25 == 0 || position > calls {
+				p := entryOf(m.peers, peers[order[0]])
+				passed := min(p.open, random.IntN(20))
+				open := uint64(p.open - passed)
+				p.hear(event.Queue{Open: open, Waiting: open, Passed: uint64(passed)}, m.now, m.limits)
+				m.turn(m.now, let, refuse)
+				m.shedLines(m.now, refuse)
+			}
+		}
+		for position := range uint64(calls) {
+			if answered[position+1] != 1 {
+				t.Fatalf("with seed %d, call %d left %d times", seed, position+1, answered[position+1])
+			}
+		}
+		for name, p := range m.peers {
+			if p.inLine != 0 || p.bytesInLine != 0 || len(p.inLineFor) != 0 || p.unsaved != 0 {
+				t.Errorf("with seed %d, %s still counts %d calls in line", seed, name, p.inLine)
+			}
+		}
+		if m.admission.held != (Usage{}) || len(m.lines.byEnd) > 0 || waited < calls/4 {
+			t.Errorf("with seed %d, %d calls waited, and %+v is still held", seed, waited, m.admission.held)
+		}
+	}
+}
+
+func TestTheLineForADeadPeerLeavesItsServiceRoomForOthersP5(t *testing.T) {
+	m := newHurried(t)
+	m.admission = newAdmission(Limits{Calls: 6000, Bytes: 1 << 30, Interval: time.Second})
+	m.offer("busy", "dead", 10000)
+	if f := m.refusal; f.GetCause() != ferryv1.Cause_CAUSE_BACKPRESSURE || !strings.HasPrefix(f.Message, "dead is") {
+		t.Errorf("the refusal is %v", f)
+	}
+	m.reset()
+	m.timeout = time.Hour
+	if m.offer("busy", "bank", 900); len(m.refused) > 0 {
+		t.Errorf("%v were refused for another peer", m.refused)
+	}
+}
+
+func TestACallWaitsInLineForItsTimeoutAtMostR8(t *testing.T) {
+	m := newHurried(t)
+	m.peerRoom = 0
+	m.offer("busy", "bank", 1000)
+	if m.run(10, 0); len(m.refused) > 0 {
+		t.Errorf("%v were refused within their timeout", m.refused)
+	}
+	if m.run(1, 0); m.refused["busy"] != 1000-fewCalls || m.refusal.GetRetryAfterMs() == 0 {
+		t.Errorf("%v were then refused, with %v", m.refused, m.refusal)
+	}
+}

@@ -1,0 +1,131 @@
+package submit
+
+import (
+	"math"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A remoteFlow is the calls to a peer, or to one of its services, from when the gateway lets them go until their
+// receipt. The ledger's blocks give its readings, and count the saved calls of all gateways and handlers.
+//
+// It has room for a call if those ahead of it would end in time at the flow's pace. Otherwise the call waits unsaved,
+// which costs none of its timeout. So a wrong guess at the pace only delays a call. See journal/waiting-unsaved.md.
+type remoteFlow struct {
+	flow
+	// unsaved is the part of the open calls that no block has counted yet. inLine more wait for room.
+	unsaved, inLine int
+	// heard is when a block last told of it, named when the peer did, and full when it last had no room for a call.
+	heard, named, full time.Time
+	// stated is when a queue of some length was last stated.
+	stated time.Time
+	// grant is what the peer last said that it has room for, and callBytes the size of the flow's recent calls.
+	grant     route.Grant
+	callBytes float64
+	// trip is how long a call takes that meets no queue, and sufficed when calls last kept to the budget that it gives.
+	trip     time.Duration
+	sufficed time.Time
+	// behind says that a call has been late, and that the flow has yet to catch up with those in line.
+	behind bool
+	// shortest is the shortest timeout in use, which was last seen then.
+	shortest time.Duration
+	seen     time.Time
+}
+
+// inTime is the part of a timeout that a call may be expected to use.
+func inTime(timeout time.Duration) time.Duration { return timeout * 2 / 3 }
+
+// A request is what a flow asks about a call.
+type request struct {
+	timeout, waited time.Duration
+	// atHome is by how much its own ledger delays it, which is outside its timeout.
+	atHome time.Duration
+}
+
+// hasRoom is the rule. A nil flow has room.
+func (f *remoteFlow) hasRoom(call request, now time.Time) bool {
+	if f == nil {
+		return true
+	}
+	late := f.ages.age(now) > max(answerPatience/2, f.trip*3/2)+call.atHome
+	f.behind = late || f.isQueued(now) || f.behind && (f.inLine > 0 || f.limit(now) > 0)
+	if f.open < f.room(call, now) {
+		return true
+	}
+	f.full = now
+	return false
+}
+
+// room is the calls that end in time. While none is late the flow is believed to pass what the peer grants, and
+// otherwise only what it has shown.
+func (f *remoteFlow) room(call request, now time.Time) int {
+	timeout := call.timeout
+	if timeout >= longTimeout && (!f.behind || f.isSilent(now)) {
+		return math.MaxInt
+	}
+	// A route keeps its order, so for a while a call that has time gives way to those that have less.
+	if f.behind && call.waited < answerPatience && now.Sub(f.seen) < timeoutMemory {
+		timeout = min(timeout, max(f.shortest, answerPatience))
+	}
+	budget := f.budget(timeout, now) + call.atHome
+	if f.behind {
+		return max(leastLimit, f.passing(budget-max(0, now.Sub(f.moved)-f.span)))
+	}
+	return max(fewCalls, callsIn(budget, max(f.pace, f.granted())))
+}
+
+// budget is how long a call may be expected to take. Pairs take turns in a stated queue, so some of its calls wait
+// several times as long as most. Once calls are refused, a longer queue would save none of them.
+func (f *remoteFlow) budget(timeout time.Duration, now time.Time) time.Duration {
+	budget := max(inTime(timeout), f.trip*3/2)
+	switch {
+	case timeout >= longTimeout || !f.isQueued(now):
+		return budget
+	case f.limit(now) > 0:
+		return min(budget, f.trip+min(timeout/8, toleratedWait))
+	default:
+		return min(budget, f.trip+timeout/4)
+	}
+}
+
+func (f *remoteFlow) isQueued(now time.Time) bool { return now.Sub(f.stated) < statedMemory+f.span }
+
+// granted is in calls a second. A peer that answers and grants nothing is under rules 6.
+func (f *remoteFlow) granted() float64 {
+	if f.grant.Calls == 0 && !f.moved.IsZero() {
+		return math.MaxInt32
+	}
+	return min(float64(f.grant.Calls), float64(f.grant.Bytes)/max(f.callBytes, 1))
+}
+
+// noteTimeout takes that of a call that any gateway or handler has made. A nil flow notes nothing.
+func (f *remoteFlow) noteTimeout(timeout time.Duration, now time.Time) {
+	if f != nil && (timeout <= f.shortest || now.Sub(f.seen) > timeoutMemory/2) {
+		f.shortest, f.seen = timeout, now
+	}
+}
+
+// take takes a reading, once open is up to date.
+func (f *remoteFlow) take(r reading, now time.Time, limits Limits) {
+	// A peer may count a few calls as waiting that are only at work, so those must also be late.
+	if f.heard = now; r.waiting > max(fewCalls, f.passing(leastBlock)) ||
+		r.waiting > f.passing(shortWait) && f.ages.age(now) > f.trip+shortWait {
+		f.stated = now
+	}
+	if !f.read(r, now) {
+		return
+	}
+	// A limit soon brings a queue's calls within their budget. If it cannot, it is the way that has grown longer.
+	if f.inLine == 0 || f.isQueued(now) || f.took <= f.budget(f.shortest, now)+shortWait {
+		f.sufficed = now
+	}
+	if f.trip == 0 || f.took < f.trip || now.Sub(f.sufficed) > 2*f.took+f.span {
+		f.trip = max(f.took, sourceSteps*limits.saving())
+	}
+	l := load{calls: f.open + f.inLine, queued: f.behind || f.inLine > 0, proof: peerBurst}
+	if now.Sub(f.full) <= f.span {
+		l.waiting = f.inLine
+	}
+	f.judge(&f.meter, l, now, limits)
+}
