@@ -30,18 +30,20 @@ func TestAWorkerThatCannotKeepUpHasOnlyItsOwnCallsRefusedR8(t *testing.T) {
 			},
 		})
 	})
+	// A round's calls to the worker would take it several of their timeouts.
+	const half = 200
 	rounds := 0
 	n.Until("a call to the worker is refused", func() bool {
 		rounds++
-		calls := echoes(fmt.Sprint(rounds, "-"), 40)
-		for i, call := range calls[:20] {
-			call.To, call.Lane = "bank/clerk", uint32(i)
+		calls := echoes(fmt.Sprint(rounds, "-"), 2*half)
+		for i, call := range calls[:half] {
+			call.To, call.Lane, call.TimeoutMs = "bank/clerk", uint32(i%20), 5000
 		}
 		res, err := port.CallBatch(n.Ctx, &ferryv1.CallBatchRequest{Calls: calls})
 		n.Must(err)
-		if why := res.Answers[39].Failure.GetMessage(); strings.Contains(why, "more slowly") {
+		if why := res.Answers[2*half-1].Failure.GetMessage(); strings.Contains(why, "more slowly") {
 			t.Fatalf("a call to another service was refused: %s", why)
 		}
-		return strings.HasPrefix(res.Answers[19].Failure.GetMessage(), "bank/clerk is answering more slowly")
+		return strings.HasPrefix(res.Answers[half-1].Failure.GetMessage(), "bank/clerk is answering more slowly")
 	})
 }

@@ -236,7 +236,9 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, waits bool, now time.Tim
 func (a *admission) forgetIdle() {
 	if len(a.services)+len(a.peers) > 2*a.held.calls+maxIdleNames {
 		maps.DeleteFunc(a.services, func(_ string, u *Usage) bool { return u.calls == 0 })
-		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool { return p.unsaved+p.inLine == 0 && p.heard.IsZero() })
+		maps.DeleteFunc(a.peers, func(_ string, p *peerFlow) bool {
+			return p.unsaved+p.inLine == 0 && p.heard.IsZero()
+		})
 	}
 }
 

@@ -33,7 +33,7 @@ type score struct {
 }
 
 func (s score) String() string {
-	return fmt.Sprintf("of %d calls %d were refused (%d long, until %v) and %d expired; the rest took %v, or %v at p99.9",
+	return fmt.Sprintf("of %d calls %d were refused (%d long, until %v) and %d expired; median %v, p99.9 %v",
 		s.offered, s.refused, s.refusedLong, s.lastRefusal, s.expired, s.median, s.p999)
 }
 
@@ -108,7 +108,8 @@ func hubDown(c *conditions)  { c.hubDown = true }
 
 // Every call of these would end in time if it were saved at once.
 var peaks = []trouble{
-	{"a payment run", 4, 600 * time.Millisecond, roomy, func(c *conditions) { c.morePayments = 1500 }, 14 * time.Second, 0},
+	{"a payment run", 4, 600 * time.Millisecond, roomy, func(c *conditions) { c.morePayments = 1500 },
+		14 * time.Second, 0},
 	{"a run beyond the worker", 4, 600 * time.Millisecond, roomy, func(c *conditions) { c.morePayments = 2100 },
 		14 * time.Second, 0},
 	{"a batch", 4, slow, roomy, func(c *conditions) { c.morePayments = 6000 }, slow, 0},
@@ -121,7 +122,8 @@ var peaks = []trouble{
 	{"a pause of the members", 8, fast, payments, func(c *conditions) { c.membersDown = true }, 6 * time.Second, 0},
 	{"a worker that crawls", 8, fast, payments, func(c *conditions) { c.worker = 100 }, 5 * time.Second, 0},
 	{"a latency", 8, fast, payments, func(c *conditions) { c.way = 2500 * time.Millisecond }, 30 * time.Second, 0},
-	{"an outage of notes", 8, slow, conditions{notes: 50, hub: 1400, granted: 1000, way: slow}, hubDown, time.Minute, 0},
+	{"an outage of notes", 8, slow, conditions{notes: 50, hub: 1400, granted: 1000, way: slow}, hubDown,
+		time.Minute, 0},
 }
 
 // Some calls of these cannot end in time.
