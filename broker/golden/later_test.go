@@ -26,10 +26,13 @@ var storiesSince = map[uint32]map[string]story{
 		"documents": {play: documents}, "kept pairs": {play: keptPairs},
 	},
 	8: {
+		"votes in parts": {play: votesInParts},
+
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
 		"settled document": {play: settledDocument}, "leg outlives two": {play: legOutlivesTwo},
 		"named admins":                  {play: namedAdmins},
+		"unheard peers":                 {play: unheardPeers},
 		"endorsed without consents":     {play: endorsedWithoutConsents},
 		"first record of former admins": {play: firstRecordOfFormerAdmins},
 	},

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/room"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -27,21 +26,25 @@ func (h *Host) Turned(record *ledgerv1.Block) {
 	// The cut is by its proposer's clock, and a node's first block may be from before it started.
 	turn := min(now.Sub(time.UnixMicro(record.GetCutUnixUs())), now.Sub(t.ended))
 	if turn > 0 && !t.ended.IsZero() {
-		work := mempool.Work(int(record.GetSteps()), int(record.GetTransactionBytes()))
+		work := txn.Work(int(record.GetSteps()), int(record.GetTransactionBytes()))
 		t.gauge.Learn(record.GetHeight(), h.interval(), work, turn)
 	}
 	t.ended = now
 }
 
-// FillBounded is Fill within the room of the block at a height. parts is zero for the whole block, or else counts
-// those that are sent ahead of its cut. Each of them may have half of the room that the last has left.
-func (h *Host) FillBounded(height uint64, parts int, take func(*txn.Tx) Fate) {
+// FillBounded is Fill within the room of the block at a height.
+func (h *Host) FillBounded(height uint64, take func(*txn.Tx) Fate) {
 	h.turns.mu.Lock()
 	work := h.turns.gauge.RoomAt(height, h.interval())
 	h.turns.mu.Unlock()
-	if parts > 0 {
-		work -= work >> parts
-	}
+	h.fill(work, take)
+}
+
+// FillAhead is FillBounded for what is run before the block is cut, so long after the last one was.
+func (h *Host) FillAhead(height uint64, since time.Duration, take func(*txn.Tx) Fate) {
+	h.turns.mu.Lock()
+	work := h.turns.gauge.RoomAhead(height, h.interval(), since)
+	h.turns.mu.Unlock()
 	h.fill(work, take)
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -182,14 +183,15 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 			return nil, err
 		}
 		defer signed.Close()
-		mark := signed.Mark()
-		if end.abandoned.Excuse(mark.Height, mark.Digest) {
-			mark, retracted[p] = signed.Previous(), signed
+		mark, givenUp := signed.Mark(), end.givenUp
+		gates := &offsite.Openings{Disk: vfs.Default, Dir: p.Layout.NodeState(p.Name)}
+		if end.abandoned.Excuses(gates, mark.Height, mark.Digest) {
+			mark, givenUp, retracted[p] = signed.Previous(), mark.Height, signed
 		}
 		if err := checkNotPast(p, mark.Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
-		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, end.givenUp))
+		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, givenUp))
 		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: mark})
 	}
 	// A proof says more than a trace, which may be of a false history.
@@ -232,7 +234,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 	}
 	if !r.rebuilt.kept {
-		if err := completeHistory(ctx, reader, takers); err != nil {
+		if err := completeHistory(ctx, reader, takers, end.archived); err != nil {
 			return nil, err
 		}
 	}
@@ -282,7 +284,7 @@ type staged struct {
 	// archived says that it was rebuilt from the archive, and doubt is as rebuild gives it.
 	archived bool
 	doubt    error
-	// givenUp is zero, or the next block if it was begun, and is abandoned or the operator accepts its loss.
+	// givenUp is zero, or the next block if the archive shows that it was begun and the operator accepts its loss.
 	givenUp uint64
 	// abandoned is zero in a rehearsal, which stops no validator.
 	abandoned offsite.Abandoned
@@ -316,12 +318,11 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil && !r.rebuilt.kept {
 		r.end, err = comet.EndOf(cfg)
 	}
-	if s.End, s.doubt = r.end, r.rebuilt.Doubt; source.AcceptLoss && r.rebuilt.IsNextUnproved() {
+	if s.End, s.doubt = r.end, r.rebuilt.Doubt; !reader.isRehearsal() {
+		s.abandoned = r.rebuilt.Abandoned
+	}
+	if source.AcceptLoss && (r.rebuilt.IsNextUnproved() || s.abandoned.Height == s.Height+1) {
 		s.givenUp = s.Height + 1
-	} else if abandoned := r.rebuilt.Abandoned; len(abandoned.Signable) > 0 && !reader.isRehearsal() {
-		if s.abandoned = abandoned; abandoned.Height > s.Height {
-			s.givenUp = abandoned.Height
-		}
 	}
 	return s, err
 }
@@ -359,15 +360,18 @@ func readCopy(p *process, from string) (end comet.End, release func(), err error
 
 // giveCopies installs the copy that the first of the nodes has staged, on each of them.
 func giveCopies(takers []*process, done *Restored) error {
+	var staging sync.WaitGroup
+	unstaged := make([]error, len(takers))
+	for i := 1; i < len(takers); i++ {
+		from := filepath.Join(takers[0].Layout.NodeData(takers[0].Name), incomingDir)
+		staging.Go(func() { unstaged[i] = stage(takers[i].Layout.NodeData(takers[i].Name), from) })
+	}
+	staging.Wait()
 	for i, p := range slices.Backward(takers) {
-		dir := p.Layout.NodeData(p.Name)
 		var replaced string
-		var err error
-		if i > 0 {
-			err = stage(dir, filepath.Join(p.Layout.NodeData(takers[0].Name), incomingDir))
-		}
+		err := unstaged[i]
 		if err == nil {
-			replaced, err = install(dir)
+			replaced, err = install(p.Layout.NodeData(p.Name))
 		}
 		if err != nil {
 			return hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err), "remove the cause, and run this again")
