@@ -35,5 +35,4 @@ History grows without bound and voting needs none of it. So the history is kept 
 The audit cut power every 12 s, and a copy of 374 MB that took over 11 s never ended. The source's read, the witness's read and the local write ran in
 turn. They now overlap. `BenchmarkEmptyNode` at 4,000,000 keys, alternated on a machine at a load of over 100, took 2.99 and 3.41 s before, and 2.47 and 1.95 s after.
 
-A copy still starts again after a restart. Resuming would need the chunks kept and synced beside the tables that are made from them, which takes
-twice the disk, and the peers' pins last only 30 s. It was not built.
+A copy then started again after a restart. [It now goes on](bugs/copy-of-the-state-begins-again.md), for twice the disk.

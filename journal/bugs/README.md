@@ -132,6 +132,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
+- [copy-of-the-state-begins-again](copy-of-the-state-begins-again.md): A copy of the state began again after each power cut.
 - [corrected-clock-leaves-timers-unfired](corrected-clock-leaves-timers-unfired.md): A quiet ledger's timers stood still once its clock was put right.
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
