@@ -371,3 +371,8 @@ So the copy is still the largest part, at 28 ms a MB beyond a small one's 60, al
 1. **Fewer bytes in a hub's copies, or a large copy in several requests at once.** The [options above](#a-shorter-turn-for-a-hub) have the price of the first. The second is untried, and the copy's time should be divided up before it.
 2. **Why calls waited to leave `hub-1`.** `busy-hub` with one starved node may show it on one machine.
 3. **Cheaper blocks,** as before. A bucket on a busy host still misses the target in every window.
+
+## The fourth question
+
+Since the third table a hub [copies shards](shards.md), [bounds its blocks](bounded-blocks.md), [runs more of a block before its cut](hub-turn.md), and [does without a slow node](staying-level.md). On one machine it carries 40 MB/s.
+**Does the cut-off now meet the target among 300 members, where some hosts are slow and the links are long, and if not, what is last?** One machine has neither, and holds an eighth of the members. That takes the third trial's 88 hosts.
