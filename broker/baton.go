@@ -10,7 +10,7 @@ import (
 type workerRecord struct {
 	name string
 	txn.Baton
-	// attendedMs is the last time that a worker was at work behind a gateway which times its calls (W6).
+	// attendedMs is when, by the workers' clock, a copy was last at work behind a gateway that times its calls (W6).
 	attendedMs int64
 	// swampedMs is when a gateway last said that calls queue for it.
 	swampedMs int64
@@ -79,6 +79,12 @@ func (w *workerRecord) outdate() {
 
 // holder is the shift whose votes on a pair stand.
 func (w *workerRecord) holder(p *pair) txn.Shift { return w.HolderOf(p.sender(), p.name.Lane) }
+
+// mayDecide reports whether a vote on a pair would count, if it were cast in a round.
+func (w *workerRecord) mayDecide(p *pair, round uint64) bool {
+	shift := txn.ShiftOf(round, p.round)
+	return shift == w.holder(p) || w.Admits(shift)
+}
 
 func (w *workerRecord) hasLeft(name uint32) bool { return name != 0 && name == w.gone }
 

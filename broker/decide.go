@@ -105,14 +105,15 @@ func (p *pair) awaitsAck() bool {
 
 // waited is how long the pair's head has been not ready.
 func (b *Block) waited(p *pair) time.Duration {
-	switch p.hold {
-	case ferryv1.Hold_HOLD_NOT_READY:
+	switch {
+	case p.hold == ferryv1.Hold_HOLD_NOT_READY:
 		return time.Duration(b.stall().nowMs-p.heldSinceMs) * time.Millisecond
-	case ferryv1.Hold_HOLD_WORKER:
-		return time.Duration(b.stall().nowMs-b.awaitedSinceMs(p)) * time.Millisecond
-	default:
+	case p.hold != ferryv1.Hold_HOLD_WORKER:
 		return 0
+	case b.settings.gatewaysTimeCalls():
+		return b.heldUp(p)
 	}
+	return time.Duration(b.stall().nowMs-b.awaitedSinceMs(p)) * time.Millisecond
 }
 
 func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) ruling {

@@ -5,14 +5,19 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // stallBlocks is the default stall limit, in the fixture's blocks of a second.
 const stallBlocks = 30
+
+// timingRules are the last under which the ledger times each call in hand.
+const timingRules = registry.GuardedRules - 1
 
 // ballotOf gathers votes on one pair.
 func ballotOf(votes ...txn.Op) txn.Op {
@@ -38,9 +43,9 @@ func (f *fixture) jobsOn(lane uint8) *ferryv1.PairStatus {
 
 func TestOneHungCallOfABusyWorkerEndsAtTheStallLimitW6(t *testing.T) {
 	const busy, hung, handedAt, toldAt = 0, 1, 10, 25
-	// The ledger learns of the hand-over from a sign, or from the vote on a later call.
-	for _, bySign := range []bool{true, false} {
-		f := newFixture(t, brokertest.Terms())
+	// The ledger learns of the hand-over from a sign, or under rules 7 from the vote on a later call.
+	for bySign, rules := range map[bool]uint32{true: broker.NewestRules, false: timingRules} {
+		f := newFixtureUnder(t, brokertest.Terms(), rules)
 		f.a.Do(append(f.jobs(busy, 100, 0), f.jobs(hung, 3, 0)...)...)
 		f.b.Step(f.a.Pending(f.b)...)
 		shift := f.newShift(1)

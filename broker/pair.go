@@ -266,7 +266,9 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 		b.agenda.held++
 	}
 	if p.hold != hold {
-		p.heldSinceMs = b.stall().nowMs
+		if p.heldSinceMs = b.stall().nowMs; hold == ferryv1.Hold_HOLD_WORKER {
+			p.tries.excusedMs = b.stall().excusedMs
+		}
 	}
 	p.hold, p.holdDetail = hold, detail
 	b.touch(p)

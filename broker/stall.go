@@ -13,7 +13,21 @@ import (
 type stallClock struct {
 	// lostMs is how far nowMs is behind block time, and resumedMs what it read after the last outage.
 	nowMs, lostMs, resumedMs int64
+	// excusedMs is the part of its time in which a worker's word may have been waiting for a block. crowded says that
+	// the last block may have had no room for one.
+	excusedMs int64
+	crowded   bool
 }
+
+const (
+	// A block may be so late, and still count in full against a worker that is not heard.
+	workersDelay = 250 * time.Millisecond
+	// One part in so many of the time after a crowded block counts, so that a ledger that is always full keeps a limit.
+	crowdedParts = 8
+)
+
+// workersMs is the clock by which a worker is missed (W6).
+func (c *stallClock) workersMs() int64 { return c.nowMs - c.excusedMs }
 
 // stall returns the clock as the last block left it, until a block has advanced it. It is zero if none is stored.
 func (s *state) stall() *stallClock {
@@ -21,7 +35,9 @@ func (s *state) stall() *stallClock {
 		return s.stalls
 	}
 	r := codec.NewReader(s.reader.Get(stallKey))
-	s.stalls = &stallClock{r.Int(), r.Int(), r.Int()}
+	if s.stalls = (&stallClock{nowMs: r.Int(), lostMs: r.Int(), resumedMs: r.Int()}); r.Len() > 0 {
+		s.stalls.excusedMs, s.stalls.crowded = r.Int(), r.Bool()
+	}
 	return s.stalls
 }
 
@@ -36,12 +52,24 @@ func (b *Block) advanceStallClock() {
 	if c.nowMs += counted; counted < elapsedMs {
 		c.lostMs, c.resumedMs = b.nowMs-c.nowMs, c.nowMs
 	}
+	if b.settings.gatewaysTimeCalls() {
+		fairMs := min(counted, (b.env.Interval + workersDelay).Milliseconds())
+		if c.crowded {
+			fairMs /= crowdedParts
+		}
+		c.excusedMs += counted - fairMs
+	}
 }
 
 func (b *Block) saveStallClock() {
 	switch c := b.stall(); {
 	case b.agenda.backlog > 0:
-		b.set(stallKey, codec.AppendUints(b.value[:0], uint64(c.nowMs), uint64(c.lostMs), uint64(c.resumedMs)))
+		out := codec.AppendUints(b.value[:0], uint64(c.nowMs), uint64(c.lostMs), uint64(c.resumedMs))
+		if b.settings.gatewaysTimeCalls() {
+			crowded := b.isCrowded() || b.Room() < b.env.Steps/4
+			out = codec.AppendBool(codec.AppendUints(out, uint64(c.excusedMs)), crowded)
+		}
+		b.set(stallKey, out)
 	case b.store.Get(stallKey) != nil:
 		b.store.Delete(stallKey)
 	}

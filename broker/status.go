@@ -173,6 +173,9 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	} else {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
 		status.AwaitsAck, status.HandedOver, status.Renewals = p.awaitsAck(), p.handedOver(), p.custody.renewals
+		if v.settings.gatewaysTimeCalls() {
+			status.HandedOver, status.Renewals = v.isTimed(p), p.tries.renewals()
+		}
 	}
 	status.Window = new(p.window()).window(p.source, terms.PairCalls, terms.PairBytes)
 	return status

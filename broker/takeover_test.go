@@ -3,6 +3,7 @@ package broker_test
 import (
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -63,7 +64,11 @@ func TestEachOfFourCopiesHasAWholeStallLimitAndNoFifthW6(t *testing.T) {
 			f := newFixture(t, brokertest.Terms())
 			f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 100, 0)...)...)
 			f.b.Step(f.a.Pending(f.b)...)
-			f.b.Do(handedOver(f.yeses(f.newShift(1), 0, 0)[0], 0))
+			if first := change(f, 1); first[0].Kind == txn.Vote {
+				f.b.Step() // The first copy is like the others, and no gateway says what those have in hand.
+			} else {
+				f.b.Do(handedOver(f.yeses(f.newShift(1), 0, 0)[0], 0))
+			}
 			f.equal(f.blocksUntilStalled(func(block int) []txn.Op {
 				if block%turn > 0 {
 					return nil
@@ -158,12 +163,21 @@ func TestASoundCallOutlastsSeveralBrokenConnectionsW6(t *testing.T) {
 
 // The crew's only copy is dead, and had lane 0's call in hand. The signs are from a copy that has no free hand.
 func TestASignFromOutsideTheCrewKeepsItsCallsWaitingW6(t *testing.T) {
-	f := newFixture(t, brokertest.Terms())
+	for _, rules := range []uint32{timingRules, broker.NewestRules} {
+		signsFromOutside(newFixtureUnder(t, brokertest.Terms(), rules), rules)
+	}
+}
+
+func signsFromOutside(f *fixture, rules uint32) {
 	f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 1, 0)...)...)
 	f.b.Step(f.a.Pending(f.b)...)
 	f.b.Do(crewOp(txn.Join, 1))
 	dead := f.shiftOn(1)
-	f.b.Do(handedOver(f.yeses(f.shiftOn(0), 0, 0)[0], 0))
+	if vote := f.yeses(f.shiftOn(0), 0, 0)[0]; rules == timingRules {
+		f.b.Do(handedOver(vote, 0))
+	} else {
+		f.b.Do(renewalOf(vote, false))
+	}
 	for range stallBlocks + 1 {
 		sign := handedOver(f.yeses(f.newShift(2), 1, 0)[0], 0)
 		sign.Index = 0

@@ -26,11 +26,9 @@ type voting struct {
 	// marginMs is the time that the last late round gave the next. It is zero once a vote has decided a call.
 	marginMs int64
 	// late means that a void vote has come since the cutoff passed.
-	late bool
-	// The calls up to handed are known to have been handed over in this round, and the first of them at handedMs.
-	handed   uint64
-	handedMs int64
-	custody  custody
+	late    bool
+	custody custody
+	tries   tries
 }
 
 func (v *voting) append(out []byte) []byte {
@@ -38,20 +36,15 @@ func (v *voting) append(out []byte) []byte {
 		return out
 	}
 	out = codec.AppendBool(codec.AppendUints(out, uint64(v.cutoffMs), uint64(v.marginMs)), v.late)
-	if v.handed == 0 && v.custody == (custody{}) {
-		return out
-	}
-	return v.custody.append(codec.AppendUints(out, v.handed, uint64(v.handedMs)))
+	return v.tries.append(v.custody.append(out, v.tries != tries{}))
 }
 
 func (v *voting) read(r *codec.Reader) {
 	if r.Len() > 0 {
 		v.cutoffMs, v.marginMs, v.late = r.Int(), r.Int(), r.Bool()
 	}
-	if r.Len() > 0 {
-		v.handed, v.handedMs = r.Uint(), r.Int()
-	}
 	v.custody.read(r)
+	v.tries.read(r)
 }
 
 // round is what a vote on the pair must carry to count.
@@ -78,16 +71,12 @@ func (b *Block) work(op *txn.Op) event.Result {
 	p, w := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane}), b.worker(op.Service)
 	b.hear(w, txn.NameOf(op.Round))
 	switch op.Kind {
-	case txn.Sign:
+	case txn.Sign, txn.Renew, txn.Clear:
 		return b.takeSign(w, p, op)
-	case txn.Renew:
-		return b.takeRenew(w, p, op)
 	case txn.Ballot:
 		return b.takeBallot(w, p, op)
 	case txn.EarlyBallot:
 		return b.takeEarlyBallot(w, p, op)
-	case txn.Clear:
-		return b.takeClear(p, op)
 	case txn.Keep:
 		return b.takeKeep(w, p, op)
 	case txn.Retract:
@@ -158,7 +147,7 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{reason: contract.Failed}
 	case call.DeadlineMs < p.cutoffMs && b.cutoffIsAhead(p):
 		// The round passed this call over, so its votes did not count on it.
-		p.round, p.voting = p.round+1, voting{cutoffMs: b.clockMs}
+		p.round, p.voting = p.round+1, voting{cutoffMs: b.clockMs, tries: p.tries}
 		b.touch(p)
 		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
 	case call.DeadlineMs < p.cutoffMs:
@@ -199,9 +188,8 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 	if reason == contract.Executed {
 		b.worker(p.name.To).books.noteExecuted(b.env.Height, b.nowMs)
 	}
-	if p.custody = (custody{givenTo: p.custody.givenTo}); call.Index >= p.handed {
-		p.takeBack()
-	}
+	p.noteDecided(call.Index)
+	p.tries = tries{}
 	switch {
 	case reason == contract.Executed || reason == contract.Refused || reason == contract.Pending:
 		p.marginMs, p.late = 0, false

@@ -62,15 +62,15 @@ func TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6(t *testing.T) {
 				})
 			}
 			stop, slow, bank := serveUntil(nil), order(n, port, slowLane, 1), n.Client("bank")
-			awaitHandedOver := func(want bool) {
-				n.Until("the ledger knows who has the call", func() bool {
+			await := func(what string, shows func(*ferryv1.PairStatus) bool) {
+				n.Until(what, func() bool {
 					pairs, err := bank.Pairs(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane})
-					return err == nil && pairs[0].HandedOver == want
+					return err == nil && shows(pairs[0])
 				})
 			}
-			awaitHandedOver(true)
+			await("the try is known", func(s *ferryv1.PairStatus) bool { return s.HandedOver || s.Renewals > 0 })
 			stop()
-			awaitHandedOver(false)
+			await("the ledger does not time the call", func(s *ferryv1.PairStatus) bool { return !s.HandedOver })
 			finish := make(chan struct{})
 			serveUntil(finish)
 			setStallLimit(n, limit)

@@ -1,6 +1,9 @@
 package golden_test
 
-import "tidewater.example/ferry/internal/wire/txn"
+import (
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
 
 // Of four early ballots, one comes too soon, one names another call, one is retracted, and one counts.
 func earlyBallots(w *world) {
@@ -35,6 +38,9 @@ func outlivedCalls(w *world) {
 	s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: 1 << 32})
 	handed := sign(1, 0)
 	handed.Round = s.b.View().Baton("worker").Crew[0].Round(0)
+	if w.rules >= registry.GuardedRules {
+		handed.Kind, handed.Accept = txn.Renew, false
+	}
 	s.do(s.b, handed)
 	outsider := sign(0, 0)
 	outsider.Round = s.b.View().Baton("worker").Begin(4).Round(0)
@@ -45,5 +51,5 @@ func outlivedCalls(w *world) {
 	s.do(s.b, handed)
 	held, _ := s.b.View().Held("worker", 1)
 	s.is(held[0].HandedOver, false)
-	s.is(held[0].Renewals, 0)
+	s.is(held[0].Renewals == 0, w.rules < registry.GuardedRules) // Later rules forgive no call of that age.
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -69,7 +70,11 @@ func slowFinality(w *world) {
 	s.is(s.waitsBeforeStalling(), 62)
 	s.do(s.a, s.call("b/worker", ""))
 	s.rounds(1)
-	s.do(s.b, sign(2, 0))
+	handed := sign(2, 0)
+	if w.rules >= registry.GuardedRules { // It must name the round that began with the first call's end.
+		handed.Round = 1
+	}
+	s.do(s.b, handed)
 	s.is(s.waitsBeforeStalling(), 30)
 }
 
@@ -101,7 +106,11 @@ func renewals(w *world) {
 	again.Round = s.b.View().Baton("worker").Begin(7).Round(0)
 	s.do(s.b, again)
 	s.rounds(20)
-	s.do(s.b, txn.Op{Kind: txn.Leave, Service: "worker", Round: again.Round})
+	left := txn.Op{Kind: txn.Leave, Service: "worker", Round: again.Round}
+	if w.rules >= registry.GuardedRules { // Only a Renew begins the limit again.
+		left, left.Round = renew, again.Round
+	}
+	s.do(s.b, left)
 	s.rounds(20)
 	for name := range uint64(2) {
 		s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: (name + 1) << 32})

@@ -28,6 +28,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [already-so-beside-a-contrary-change](already-so-beside-a-contrary-change.md): Commands said "already so" while a contrary change waited.
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
+- [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
 - [any-invalid-completion-refuses-its-call](any-invalid-completion-refuses-its-call.md): Any invalid completion refused its call.
@@ -148,6 +149,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
 - [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
 - [cut-state-file-crashes-the-webhook-connector](cut-state-file-crashes-the-webhook-connector.md): A state file that was cut short crashed the webhook connector.
+- [cut-streams-keep-a-hung-call](cut-streams-keep-a-hung-call.md): Streams that were cut often kept a hung call for ever.
 - [cut-upload-is-told-that-nothing-is-stored](cut-upload-is-told-that-nothing-is-stored.md): A cut upload was told that nothing was stored.
 - [damaged-block-fails-other-look-ups](damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
@@ -899,6 +901,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
 - [unfinished-transfers-fill-the-store](unfinished-transfers-fill-the-store.md): Transfers that never finished filled the store, and barred their IDs.
 - [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
+- [unoffered-call-never-stalls](unoffered-call-never-stalls.md): A call with a document never stalled at a busy worker.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unread-streams-keep-old-pushes](unread-streams-keep-old-pushes.md): Relays' unread streams could keep old pushes for good.

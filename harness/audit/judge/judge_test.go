@@ -146,7 +146,7 @@ func TestResendsFillNoEarlierBlock(t *testing.T) {
 	j := &court{History: &history.History{
 		Ledgers: map[string]*history.Ledger{"a": {BlockSteps: 1}}, Attempts: []history.Attempt{resend},
 	}}
-	if j.fullBlocks()[block{"a", 7}] {
+	if j.fullBlocks(3)[block{"a", 7}] {
 		t.Error("the block counts as full")
 	}
 }

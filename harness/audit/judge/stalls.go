@@ -45,13 +45,16 @@ const mostPassedOver = 9
 // destination's own block times. It allows a block for the first try, and one for the last. Pairs take turns in a
 // full block (R5), so it looks past a few of those. A worker's call has one limit more for each renewal (W6).
 func (j *court) checkLongStalls() {
-	times, outages, full := map[string]map[uint64]int64{}, map[string]lostTime{}, j.fullBlocks()
+	times, outages, full := map[string]map[uint64]int64{}, map[string]lostTime{}, j.fullBlocks(3)
+	// Votes take as many steps as their verdicts, and waiting calls claim more.
+	excuses, crowded := map[string]lostTime{}, j.fullBlocks(1)
 	for name, ledger := range j.Ledgers {
 		times[name] = map[uint64]int64{}
 		for _, b := range slices.Concat(ledger.Live.Outcomes.Blocks, ledger.Final.Outcomes.Blocks) {
 			times[name][b.Height] = b.Time
 		}
-		outages[name] = lostTimeOf(times[name])
+		outages[name] = lostTimeOf(times[name], mostLateMs)
+		excuses[name] = excusedTimeOf(times[name], func(height uint64) bool { return crowded[block{name, height}] })
 	}
 	// These are the least heights at which a call was seen at the head, and with its stall limit running.
 	first, timed := map[slot]uint64{}, map[spell]uint64{}
@@ -70,7 +73,7 @@ func (j *court) checkLongStalls() {
 		}
 	}
 	for _, seen := range j.Counters {
-		to, _ := history.Split(seen.Pair.To)
+		to, service := history.Split(seen.Pair.To)
 		c := j.at(seen.Pair, seen.Inbound+1)
 		s := spell{slot{seen.Pair, seen.Inbound + 1}, seen.Renewals}
 		tried, retried, isTimed := first[s.slot]+1, seen.Height-1, timed[s] > 0 && timed[s] < seen.Height
@@ -89,7 +92,11 @@ func (j *court) checkLongStalls() {
 			continue
 		}
 		overdue, _ := j.overdue(c, retried, last)
-		ranMs := last - began - outages[to].between(tried, retried)
+		lost := outages[to]
+		if slices.Contains(history.Workers, service) && !seen.HandedOver {
+			lost = excuses[to]
+		}
+		ranMs := last - began - lost.between(tried, retried)
 		if j.Seen["stalls watched"]++; isTimed && ranMs > history.StallLimitMs || overdue {
 			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
 				c, seen.Height, last-began, c.locked.Deadline-last)
@@ -111,8 +118,8 @@ type block struct {
 }
 
 // fullBlocks counts the steps that the audit can see: saved calls, verdicts, outcomes and refusals. Votes, cancels,
-// resends and answers that were lost take steps too, so three quarters of a block count as all.
-func (j *court) fullBlocks() map[block]bool {
+// resends and answers that were lost take steps too, so that many quarters of a block count as all.
+func (j *court) fullBlocks(quarters int) map[block]bool {
 	steps, full := map[block]int{}, map[block]bool{}
 	for name, ledger := range j.Ledgers {
 		for _, listing := range [][]history.Event{ledger.Sent, ledger.Received} {
@@ -135,7 +142,7 @@ func (j *court) fullBlocks() map[block]bool {
 	}
 	for b, taken := range steps {
 		ledger := j.Ledgers[b.ledger]
-		full[b] = ledger != nil && ledger.BlockSteps > 0 && 4*taken >= 3*ledger.BlockSteps
+		full[b] = ledger != nil && ledger.BlockSteps > 0 && 4*taken >= quarters*ledger.BlockSteps
 	}
 	return full
 }

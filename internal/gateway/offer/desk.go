@@ -49,7 +49,8 @@ type desk struct {
 	opened     time.Time
 	// behind counts the runs that wait for a void one of their pair.
 	behind int
-	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.
+	// carrying is the time that the gateway has stood still, or its link has spent on large messages. The last of those
+	// ended at carriedTo.
 	carrying  time.Duration
 	carriedTo time.Time
 	// owedSince is when the worker last voted, or was given a run while it had none. heardAt is the same with its signs
@@ -68,10 +69,11 @@ type handed struct {
 	// begun is zero while the run waits. carrying is the desk's at that time.
 	sent, begun time.Time
 	carrying    time.Duration
-	// listed says that the worker's last list of its runs in hand had this one.
-	listed bool
-	// told is the last round and index that the ledger was told are in hand.
-	told [2]uint64
+	// heldBefore is how long an unfinished run had had the first call, when this one was sent.
+	heldBefore time.Duration
+	// tried is the last round and index whose try the ledger was told of, and told the last that it was asked to stall.
+	tried, told [2]uint64
+	toldAt      time.Time
 	// outvoted is the last call that was decided by a vote which the desk has not seen.
 	outvoted uint64
 	mark     mark
@@ -154,7 +156,7 @@ func (d *desk) remove(h *handed, now time.Time) {
 	if d.byCaller[h.pair.from] = rest; len(rest) == 0 {
 		delete(d.byCaller, h.pair.from)
 	}
-	if d.setBehind(h, false); h.lingers && !h.begun.IsZero() && h.told != [2]uint64{} || h.recalled {
+	if d.setBehind(h, false); h.lingers && !h.begun.IsZero() && h.tried != [2]uint64{} || h.recalled {
 		d.owedSince = now // The wait for that run has been judged.
 	}
 	d.line(h.pair.from, now)

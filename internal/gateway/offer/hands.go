@@ -1,10 +1,10 @@
 package offer
 
 import (
-	"slices"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // The order of runs only shows that a worker could have begun one. A heartbeat may list those that it has, and for how
@@ -20,11 +20,14 @@ func (d *desk) takeHands(hands *ferryv1.Hands, now time.Time) {
 	for _, run := range hands.Runs[:min(len(hands.Runs), d.concurrency)] {
 		listed[call{callerOf(run.Pair), run.Index}] = run.HeldMs
 	}
-	for _, h := range d.inHand() {
-		var heldMs uint64
-		heldMs, h.listed = listed[call{h.pair.from, h.open[0]}]
-		heldMs = min(heldMs, uint64(max(now.Sub(h.sent).Milliseconds(), 0)))
-		h.begun, h.carrying = now.Add(-time.Duration(heldMs)*time.Millisecond), d.carrying
+	for _, h := range d.timed() {
+		heldMs := listed[call{h.pair.from, h.open[0]}]
+		held := time.Duration(min(heldMs, uint64(limit.Timeout.Milliseconds()))) * time.Millisecond
+		if sent := max(now.Sub(h.sent), 0); d.overstays(h) {
+			h.heldBefore = held - sent
+		} else {
+			h.begun, h.carrying = now.Add(-min(held, sent)), d.carrying
+		}
 	}
 }
 
@@ -34,11 +37,4 @@ func (s *stream) takeHands(hands *ferryv1.Hands) {
 	if s.desk != nil {
 		s.desk.takeHands(hands, time.Now())
 	}
-}
-
-// isAtListedCall reports whether the worker says that it is at a call, which has time left.
-func (s *stream) isAtListedCall(now time.Time) bool {
-	return slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool {
-		return h.listed && s.counts(h) && s.desk.held(h, now) < s.stallLimit
-	})
 }

@@ -22,7 +22,7 @@ func TestACallIsTimedOnlyAsItsWorkerListsItW6(t *testing.T) {
 	} {
 		c.listed.Pair = r.pairOf(r.waiting)
 		r.desk.takeHands(&ferryv1.Hands{Runs: []*ferryv1.RunInHand{c.listed}}, now)
-		if held := r.desk.held(h, now); held != c.want || r.isAtListedCall(now) != (c.want == 9*time.Second) {
+		if held := r.desk.held(h, now); held != c.want {
 			t.Errorf("after a list with %s, it has been held for %v", c.what, held)
 		}
 	}

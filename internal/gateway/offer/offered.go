@@ -70,6 +70,7 @@ type offered struct {
 	// inherited is the last call that another copy has had in hand.
 	inherited uint64
 	runs
+	timing
 	expiries
 }
 

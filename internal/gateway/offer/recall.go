@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -25,7 +26,14 @@ func (s *stream) recalls(now time.Time) (ops []txn.Op) {
 		if h.told == s.news(h) {
 			allowed /= 2 // The recall must come before the ledger's limit ends.
 		}
-		if s.desk.held(h, now) >= allowed && s.counts(h) && s.mayRecall(h) {
+		switch {
+		case s.desk.held(h, now) < allowed || !s.counts(h):
+		case h.open[0] > h.pair.decided+1 && s.inVain(h):
+			// Its round is over already, and an earlier call waits to be offered again.
+			h.recalled = true
+			s.followRecall(h.pair)
+			wake.Raise(s.wake)
+		case s.mayRecall(h):
 			recall := s.renewal(h.pair, h.open[0])
 			recall.Accept, h.recalled = true, true
 			h.suspect()

@@ -12,7 +12,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/feed"
@@ -26,10 +25,15 @@ import (
 // next run is then no restart, and need not wait for verdicts to be applied.
 const idleBlocks = 16
 
+// Wire carries a stream's responses to its worker.
+type Wire interface {
+	Send(*ferryv1.OffersResponse) error
+}
+
 // stream offers one service's undecided calls. Events only say which inboxes to read.
 type stream struct {
 	*Server
-	wire     ferryv1connect.GatewayServiceOffersServerStream
+	wire     Wire
 	service  string
 	encoding ferryv1.Encoding
 	shared   bool
@@ -88,9 +92,9 @@ type stream struct {
 	// unservedAt is the last block in which a call ended by no vote.
 	unservedAt uint64
 	// aheadMs turns a deadline into block time, and notedMs is the time of the last block taken in.
-	aheadMs, notedMs int64
-	passes           []txn.Op
-	signedAt         time.Time
+	aheadMs, notedMs  int64
+	passes            []txn.Op
+	signedAt, sweptAt time.Time
 	// unsure says that the baton may have changed since the last read.
 	unsure bool
 	// unlisted says that pairs may be waiting which no event will announce, and relist that it is time to look.
@@ -125,9 +129,7 @@ func (srv *Server) newStream(
 }
 
 // Offers implements the API.
-func (srv *Server) Offers(
-	ctx context.Context, req *ferryv1.OffersRequest, wire ferryv1connect.GatewayServiceOffersServerStream,
-) error {
+func (srv *Server) Offers(ctx context.Context, req *ferryv1.OffersRequest, wire Wire) error {
 	service, failure := srv.Worker(ctx, req.Service)
 	switch {
 	case failure != nil:
@@ -317,6 +319,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 		s.callRoll(block.Height, time.Now())
 		s.noteHeight(block.Height, time.Now())
 	}
+	s.post(s.sweep(time.Now())...)
 	if block.Height%idleBlocks == 0 {
 		before := block.Height - idleBlocks
 		maps.DeleteFunc(s.idle, func(_ caller, o *offered) bool { return o.decidedAt <= before })

@@ -68,17 +68,9 @@ func (d *desk) owed() []*handed {
 	return runs
 }
 
-// overstays returns a sign for each call that an unfinished run has had for a whole limit since it was offered again.
-func (s *stream) overstays(now time.Time) (signs []txn.Op) {
-	for from, run := range s.desk.unfinished {
-		for _, h := range s.desk.byCaller[from] {
-			due := h.open[0] == run.Index && now.Sub(h.sent) >= s.stallLimit
-			if due && h.told != s.news(h) && s.counts(h) && s.speaks() {
-				signs = append(signs, s.handOver(h, now.Sub(h.sent)))
-			}
-		}
-	}
-	return signs
+// overstays reports whether a run waits for an unfinished one, which is at the same call.
+func (d *desk) overstays(h *handed) bool {
+	return h.behind && d.unfinished[h.pair.from].GetIndex() == h.open[0]
 }
 
 // leaveToOthers refuses a shared copy that has no free hand, unless no other is in the crew.

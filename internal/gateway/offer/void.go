@@ -98,11 +98,3 @@ func (d *desk) noteBegun(h *handed, now time.Time) {
 		}
 	}
 }
-
-// isFinishing reports whether the worker is alive and still at a void run, or may take longer over one in vain.
-func (s *stream) isFinishing(now time.Time) bool {
-	heard := now.Sub(s.desk.heardAt) < s.stallLimit
-	return heard && len(s.desk.unfinished) > 0 || slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool {
-		return heard && h.lingers || s.counts(h) && s.isSpared(h, now)
-	})
-}

@@ -107,6 +107,14 @@ type poll struct {
 	waits bool
 	// early has, by their places in ops, the ballots on early runs.
 	early map[int]*earlyBallot
+	// taken ends, for each own ballot that has votes, the gateway's time with it.
+	taken []func(refused bool)
+}
+
+func (p *poll) letGo(refused bool) {
+	for _, done := range p.taken {
+		done(refused)
+	}
 }
 
 type earlyBallot struct {
@@ -206,6 +214,11 @@ func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began tim
 			p.own[0].stream.takeHands(req.Hands)
 		}
 	}
+	for _, own := range p.own {
+		if len(own.Votes) > 0 && !own.Dropped && own.stream.desk != nil {
+			p.taken = append(p.taken, own.stream.takeBallot(own.Ballot))
+		}
+	}
 	holding, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
 	for _, own := range p.own {
@@ -214,6 +227,7 @@ func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began tim
 		}
 	}
 	if err := ctx.Err(); err != nil {
+		p.letGo(true)
 		return nil, err
 	}
 	admitted := func() {
@@ -270,6 +284,7 @@ func (srv *Server) castPoll(ctx context.Context, p *poll, admitted func()) (*fer
 			b.stream.landed(b.run, p.ops[at], b.counted)
 		}
 	}
+	p.letGo(failure != nil)
 	return res, failure
 }
 

@@ -58,7 +58,7 @@ const (
 	Complete
 	// Invoke runs a contract's handler of that name: Service, Key, Body.
 	Invoke
-	// Renew begins the stall limit again for a call from Peer that a shift gets or gives back: Service, Peer, Lane,
+	// Renew counts a shift's try at a call from Peer, whose stall limit began again Timeout ago: Service, Peer, Lane,
 	// Round, Index. With Accept it also ends the pair's round, so that the call can be offered to that shift again.
 	Renew
 	// EarlyBallot is a Ballot that counts only if the calls from Index to its last vote have the OffersDigest Digest.

@@ -19,6 +19,8 @@ const (
 	WorkRules = 5
 	// BallotVotes is the most votes in a Ballot. Keeping a vote costs far less than deciding its call.
 	BallotVotes = 16
+	// MaxRenewals is how many tries of a call may have no answer, before its last stall limit begins.
+	MaxRenewals = 3
 	// SwampedEvery is how often a gateway says that a worker is Swamped.
 	SwampedEvery = time.Second
 	// SwampedFor is how long the ledger believes that, with a block more.

@@ -20,8 +20,6 @@ func TestAStreamThatEndsStartsNoLimitForARunOfSeveralCallsW6(t *testing.T) {
 	}
 }
 
-func always(*handed, time.Duration) bool { return true }
-
 func TestARunWhoseLotHasLeftAndComeBackTimesNoCallUnlessItHangsW6(t *testing.T) {
 	r, began := besideTheDead(t, 1, true), time.Now()
 	r.handOut(r.waiting, began)
@@ -30,10 +28,10 @@ func TestARunWhoseLotHasLeftAndComeBackTimesNoCallUnlessItHangsW6(t *testing.T) 
 	if r.runBlock(nil); !r.serves(r.waiting) || r.roundOf(r.waiting) == round {
 		t.Fatal("the lot has not come back in a new round")
 	}
-	if late := began.Add(r.stallLimit - 1); len(r.handOvers(late, always)) > 0 || !r.isFinishing(late) {
+	if late := began.Add(r.stallLimit - 1); len(r.wordsOfSlowRuns(late)) > 0 || !r.isAtWork(late) {
 		t.Error("a run whose votes are void starts the call's limit, or does not count as work")
 	}
-	if signs := r.handOvers(began.Add(r.stallLimit), always); len(signs) != 1 || signs[0].Timeout != r.stallLimit {
+	if signs := r.wordsOfSlowRuns(began.Add(r.stallLimit)); len(signs) != 1 || signs[0].Timeout != r.stallLimit {
 		t.Errorf("after a whole limit in hand, the ledger is told %v", signs)
 	}
 }
@@ -60,7 +58,7 @@ func TestALoneStreamGivesBackTheCallsOfTheOneThatItReplacesW6(t *testing.T) {
 
 func TestAShiftWhoseBidFailsGivesBackItsCallsW6(t *testing.T) {
 	s, _ := bidder(t)
-	s.handOvers(time.Now(), always)
+	s.wordsOfSlowRuns(time.Now().Add(s.stallLimit / 2))
 	awaitLeave(t, s, s.shift.Name(), func() {
 		if _, err := s.take(&ledgerv1.InboxResponse{Height: streamHeight + 1, Version: 1}, nil); err != nil {
 			t.Fatal(err)
