@@ -208,6 +208,19 @@ func TestACallDoesNotStallWhileItsCopyChecksForARestore(t *testing.T) {
 	b.send(payment(0, "bob", 1))("executed")
 }
 
+// The other service's check takes as long if its ledger has slow blocks.
+func TestACallDoesNotStallWhileAnotherServiceIsCheckedForARestore(t *testing.T) {
+	b := south(t)
+	b.OK("admin", "service", "set", "south/bank", "--stall-limit", "5s")
+	b.exec(`INSERT INTO ferry.services VALUES ('south/other');
+		INSERT INTO ferry.copies (id, service, serves, surveying_since) VALUES ('slow', 'south/other', '', 'epoch')`)
+	b.connect()
+	b.becomes("SELECT checked FROM ferry.copies WHERE id <> 'slow'", "true")
+	ends := b.send(payment(0, "bob", 1))
+	b.exec("SELECT pg_sleep(10); DELETE FROM ferry.services WHERE name = 'south/other'")
+	ends("executed")
+}
+
 // A ledger that makes no block never bars them.
 func TestACopyIsAtWorkBeforeASlowLedgerHasBarredOldVotes(t *testing.T) {
 	b := south(t)

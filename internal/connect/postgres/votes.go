@@ -15,6 +15,9 @@ import (
 // behindPause is the wait of a vote for verdicts that must be applied first.
 const behindPause = 20 * time.Millisecond
 
+// checksPause is how often a vote asks whether the database's other services have been checked.
+const checksPause = 100 * time.Millisecond
+
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	resume := client.Untimed(ctx) // The check takes some blocks, which may be slow.
@@ -41,10 +44,27 @@ func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) (
 			return votes, nil
 		default:
 			s.Held.Store(true)
+			t.awaitChecks(ctx, s)
 			connect.Sleep(ctx, behindPause)
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// awaitChecks waits while the database gives no vote because some service of it has not been checked for a restore.
+// The call is not to blame for that. After a failure the next try will tell.
+func (t *term) awaitChecks(ctx context.Context, s *connect.Setback) {
+	for resume := func() {}; ; {
+		var checked bool
+		err := s.Try(ctx, func(int) error {
+			return t.work.QueryRow(ctx, "SELECT ferry.is_checked($1)", t.id).Scan(&checked)
+		})
+		if resume(); checked || err != nil {
+			return
+		}
+		resume = client.Untimed(ctx)
+		connect.Sleep(ctx, checksPause)
+	}
 }
 
 // attached is the JSON that rows have of documents, or empty for none.
