@@ -110,6 +110,9 @@ type Block struct {
 	// quotas are in the order of Env.Limits.
 	quotas   []quota
 	burnt    map[Work]int64
+	runaways map[peersWork]int
+	// turnOf has the routes of the pair whose head is being tried, or nil.
+	turnOf   *peerRoutes
 	skipping skipping
 	retries  retries
 	backlogs backlogs

@@ -233,17 +233,42 @@ func (b *Broker) runModule(
 	return result
 }
 
-// burn charges a run to its block. One that was stopped at a limit counts for half of the block's fuel at the least, so
-// a block has room for much work that ends, and for only two runs that do not.
+// A run that is stopped at a limit counts for a part of its block's fuel at the least, so a block has room for much
+// work that ends, and for few runs that do not. One that a peer has caused counts mostly against that peer.
+const mostRunaways, mostRunawaysOfAllPeers = 2, 16
+
+// peersWork is a service's work for one peer's pairs.
+type peersWork struct {
+	Work
+	routes *peerRoutes
+}
+
+// burn charges a run to its block.
 func (b *Block) burn(work Work, limits registry.ModuleLimits, result *abi.Result) {
-	fuel := result.Fuel
-	if result.Runaway {
-		fuel = max(fuel, (limits.BlockFuel+1)/2)
-	}
 	if b.burnt == nil {
-		b.burnt = map[Work]int64{}
+		b.burnt, b.runaways = map[Work]int64{}, map[peersWork]int{}
+	}
+	fuel, parts := result.Fuel, int64(mostRunaways)
+	if result.Runaway {
+		if b.turnOf != nil && b.settings.versions.Rules >= registry.GuardedRules {
+			b.runaways[peersWork{work, b.turnOf}]++
+			parts = mostRunawaysOfAllPeers
+		}
+		fuel = max(fuel, (limits.BlockFuel+parts-1)/parts)
 	}
 	b.burnt[work] += fuel
+}
+
+// allowanceOfPair is what is left for the queued work of one pair.
+func (b *Block) allowanceOfPair(p *pair) Allowance {
+	work := p.queuedWork()
+	switch runaways := b.runaways[peersWork{work, p.routes}]; {
+	case runaways >= mostRunaways:
+		return Spent
+	case runaways > 0:
+		return max(b.allowance(work), Limited)
+	}
+	return b.allowance(work)
 }
 
 // allowanceOfFuel is Limited from half way on, so that a service's held pairs and its others take turns at the rest.

@@ -321,6 +321,14 @@ func TestM3ABlockHasTwoRunawaysOfAServiceAndAllOfTheOthersCalls(t *testing.T) {
 	}
 }
 
+func TestM3OnePeersRunawaysLeaveTheServiceToItsOtherPeers(t *testing.T) {
+	const sound = 20
+	f := withProbes(t)
+	f.a.Do(f.calls(5, slices.Repeat([]string{"loop"}, 10)...)...)
+	f.c.Do(f.calls(5, slices.Repeat([]string{"echo"}, sound)...)...)
+	f.equal(f.b.Receive(f.a, f.c).Stats.Decided, 2+sound)
+}
+
 // brokenModules is a node whose engine fails.
 type brokenModules struct{ broker.Modules }
 

@@ -73,7 +73,7 @@ func (b *Block) retryHeld() {
 	wholeBytes, turnBytes := b.env.Bytes, b.env.turnBytes()
 	b.env.Bytes = min(wholeBytes, b.produced+wholeBytes/4+1)
 	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, turnBytes, func(r *peerRoutes) bool {
-		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) == Unlimited {
+		if p := b.nextTurn(&r.held); b.allowanceOfPair(p) == Unlimited {
 			b.retry(p)
 		} else {
 			b.retries.limited = append(b.retries.limited, p)
@@ -89,7 +89,7 @@ func (b *Block) retryHeld() {
 func (b *Block) retryLimited() {
 	unasked := b.retries.limited[:0]
 	for _, p := range b.retries.limited {
-		if b.full() || b.allowance(p.queuedWork()) == Spent {
+		if b.full() || b.allowanceOfPair(p) == Spent {
 			unasked = append(unasked, p)
 		} else {
 			b.retry(p)

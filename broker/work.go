@@ -18,13 +18,13 @@ func (b *Block) makeReady(p *pair) {
 // step tries the head of a pair's inbox. It reports whether the pair wants another turn in this block.
 func (b *Block) step(p *pair) bool {
 	var moved bool
-	b.handler.stepping = p
+	b.handler.stepping, b.turnOf = p, p.routes
 	if p.source {
 		moved = b.settle(p)
 	} else {
 		moved = b.decide(p)
 	}
-	if !moved {
+	if b.turnOf = nil; !moved {
 		b.retries.stuck = append(b.retries.stuck, p)
 	}
 	return moved && p.done < p.received
@@ -43,7 +43,7 @@ func (b *Block) workReady(turnBytes int) {
 			b.pushReady(p)
 			p = b.nextReady(&r.ready)
 		}
-		if allowance := b.allowance(p.queuedWork()); allowance == Spent || allowance == Limited && b.retries.lead {
+		if allowance := b.allowanceOfPair(p); allowance == Spent || allowance == Limited && b.retries.lead {
 			putOff = append(putOff, p)
 		} else if b.step(p) {
 			// A pair that is alone on its route took nothing from another.

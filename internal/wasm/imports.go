@@ -86,7 +86,7 @@ var imports = map[[2]string]imported{
 	{wasi, "environ_get"}:       {"ii:i", succeed},
 	{wasi, "sched_yield"}:       {":i", succeed},
 	{wasi, "proc_exit"}:         {"i:", forbid},
-	{wasi, "poll_oneoff"}:       {"iiii:i", forbid},
+	{wasi, "poll_oneoff"}:       {"iiii:i", poll},
 	{wasi, "random_get"}: {"ii:i", func(in *instance, s []uint64) {
 		random := in.write(s[0], s[1])
 		in.burn(int64(len(random)))
@@ -115,6 +115,18 @@ const fuelPerNanosecond = 2
 func succeed(_ *instance, s []uint64) { s[0] = 0 }
 
 func forbid(in *instance, _ []uint64) { in.require(false) }
+
+// poll takes only a wait for no time at all. Once it has had a timer, Go's runtime makes one at each collection.
+func poll(in *instance, s []uint64) {
+	const subscriptionBytes, eventBytes, userBytes, kindAt, timeoutAt, clock = 48, 32, 8, 8, 24, 0
+	in.require(!in.unmended && uint32(s[2]) == 1)
+	asked := bytes.Clone(in.read(s[0], subscriptionBytes))
+	in.require(asked[kindAt] == clock && binary.LittleEndian.Uint64(asked[timeoutAt:]) == 0)
+	event := in.write(s[1], eventBytes)
+	clear(event[copy(event, asked[:userBytes]):])
+	binary.LittleEndian.PutUint32(in.write(s[3], 4), 1)
+	s[0] = 0
+}
 
 func noStrings(in *instance, s []uint64) {
 	clear(in.write(s[0], 4))

@@ -38,6 +38,7 @@ type instance struct {
 	handler   api.Function
 	ctx       context.Context
 	memoryMiB int
+	unmended  bool
 	// memory is the guest's, and marks has a byte for each of its cards.
 	marks, memory []byte
 	mutable       []api.MutableGlobal
@@ -91,7 +92,7 @@ func (m *Module) instantiate(memoryMiB int) (*instance, error) {
 	}
 	global := func(name string) api.MutableGlobal { return module.ExportedGlobal(name).(api.MutableGlobal) }
 	in := &instance{
-		module: module, handler: module.ExportedFunction(exportRun), memoryMiB: memoryMiB,
+		module: module, handler: module.ExportedFunction(exportRun), memoryMiB: memoryMiB, unmended: m.unmended,
 		marks: whole[:memoryMiB<<20>>meter.CardBits+1], memory: whole[meter.Shift:], burntBefore: m.started.burnt,
 		fuel: global(meter.Fuel), reserve: global(meter.Reserve), depth: global(meter.Depth),
 		pages: global(meter.Pages), starved: global(meter.Starved),

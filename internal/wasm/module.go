@@ -45,6 +45,7 @@ type Module struct {
 	compiled wazero.CompiledModule
 	metered  meter.Metered
 	handlers abi.Set
+	unmended bool
 	// started is the state from which every run begins.
 	started snapshot
 
@@ -57,7 +58,7 @@ func Load(code []byte, options Options) (_ *Module, err error) {
 	if len(code) > registry.MostModuleBytes {
 		return nil, fmt.Errorf("it is over the limit of %d MiB", registry.MostModuleBytes>>20)
 	}
-	m, instrument := new(Module), meter.Instrument
+	m, instrument := &Module{unmended: options.Unmended}, meter.Instrument
 	if options.Unmended {
 		instrument = meter.InstrumentUnmended
 	}

@@ -147,6 +147,26 @@ func TestALongRunLetsTheCollectorStopTheWorld(t *testing.T) {
 	}
 }
 
+// Go's runtime polls so at each collection, once it has had a timer.
+func TestAPollThatWaitsForNoTimeIsNoTrapM3(t *testing.T) {
+	for _, test := range []struct {
+		timeout  int
+		unmended bool
+		want     string
+	}{{0, false, ""}, {1, false, "trap"}, {0, true, "trap"}} {
+		code := moduletest.Text(t, guest(
+			`(import "wasi_snapshot_preview1" "poll_oneoff" (func $poll (param i32 i32 i32 i32) (result i32)))`,
+			fmt.Sprintf(`(i64.store (i32.const 0) (i64.const 7)) (i64.store (i32.const 24) (i64.const %d))
+			(if (call $poll (i32.const 0) (i32.const 64) (i32.const 1) (i32.const 128)) (then unreachable))
+			(if (i32.ne (i32.add (i32.load (i32.const 64)) (i32.load (i32.const 128))) (i32.const 8))
+				(then unreachable))`, test.timeout)))
+		result, err := load(t, code, wasm.Options{Unmended: test.unmended}).Run(execution(""), defaults)
+		if err != nil || string(result.Output) != test.want {
+			t.Errorf("with %+v the run gives %q, %v", test, result.Output, err)
+		}
+	}
+}
+
 type telling struct {
 	*state
 	read chan struct{}

@@ -95,6 +95,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
+- [calls-stall-while-another-service-is-checked](calls-stall-while-another-service-is-checked.md): Calls stalled while another service of the database was checked.
 - [calls-stall-while-their-connector-waits](calls-stall-while-their-connector-waits.md): Calls stalled while their connector waited for a connection, or checked for a restore.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
@@ -416,6 +417,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [module-traps-after-any-timer](module-traps-after-any-timer.md): A Go module trapped at a collection after any timer.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
 - [move-ends-a-cold-starts-wait](move-ends-a-cold-starts-wait.md): A move to an empty bucket ended a cold start's wait.
@@ -497,6 +499,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-nodes-junk-object-blocks-a-restore](one-nodes-junk-object-blocks-a-restore.md): One junk object made `restore` refuse, and an empty folder hid later blocks.
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
+- [one-peers-runaways-shut-others-out](one-peers-runaways-shut-others-out.md): One peer's runaways shut a module's other peers out.
 - [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.

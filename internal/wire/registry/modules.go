@@ -21,7 +21,7 @@ const (
 	ModulePartBytes = 128 << 10
 
 	LeastFuel = 100_000
-	// DefaultFuel lasts about 10 ms, so that a service's runaways cost a block 40 at most. See journal/modules.md.
+	// DefaultFuel lasts about 10 ms, so that one peer's runaways cost a block 20 at most. See journal/modules.md.
 	DefaultFuel      = 20_000_000
 	MostFuel         = 10_000_000_000
 	DefaultBlockFuel = 500_000_000
@@ -50,7 +50,7 @@ func (m Module) Part(index int) (from, to int) {
 // A Program is a module as nodes compile it for the blocks under some rules.
 type Program struct {
 	Hash Key
-	// Unmended keeps the faults of the compiler, which the blocks and the validators of 0.7.0 have.
+	// Unmended keeps the faults of the compiler and the host, which the blocks and the validators of 0.7.0 have.
 	Unmended bool
 }
 
