@@ -539,6 +539,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
+- [paused-gateway-gives-an-index-again](paused-gateway-gives-an-index-again.md): After a snapshot, a paused gateway or a handler gave an index again.
 - [paused-gateway-ignores-the-doubt](paused-gateway-ignores-the-doubt.md): A gateway that was paused across a boot calls an unheard peer.
 - [paused-gateway-obeys-a-revoked-token](paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
@@ -818,13 +819,16 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-full-node-makes-query-blame-the-contract](slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
 - [slow-link-makes-a-relay-hop-between-nodes](slow-link-makes-a-relay-hop-between-nodes.md): A slow link made a relay abandon a moving transfer again and again.
 - [slow-member-delays-sound-pairs](slow-member-delays-sound-pairs.md): A slow member delayed every sparse call between two others.
+- [slow-node-blames-others](slow-node-blames-others.md): A slow node blamed clocks and handlers, and suggested a restore.
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [slow-node-keeps-its-relays](slow-node-keeps-its-relays.md): Calls waited for one slow node of a hub.
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
+- [slow-validator-stays-behind](slow-validator-stays-behind.md): A validator that fell behind copied the whole state again and again.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [small-requests-decode-to-gigabytes](small-requests-decode-to-gigabytes.md): Small requests decoded to gigabytes.
 - [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
@@ -874,6 +878,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [thawed-peer-holds-the-mempools-lock](thawed-peer-holds-the-mempools-lock.md): A thawed peer's refused deliveries held the mempool's lock, and stayed in memory.
 - [third-ledger-holds-up-outcomes](third-ledger-holds-up-outcomes.md): A third ledger could hold up a pair's outcomes.
 - [three-lost-disks-halt-beside-a-whole-copy](three-lost-disks-halt-beside-a-whole-copy.md): Three lost disks halt a ledger beside a whole copy.
+- [three-lost-legs-split-a-deal](three-lost-legs-split-a-deal.md): Wrong settlements split a deal that had lost three legs.
 - [three-lying-spares-halt-the-ledger](three-lying-spares-halt-the-ledger.md): Three lying spares halted four sound validators.
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.

@@ -183,6 +183,8 @@ func (s *script) tell(w words) {
 		f.Trial.Failed = true
 	case "work":
 		f.Work = true
+	case "late":
+		f.Late = true
 	case "chore":
 		f.Chore = true
 	case "wanted":
@@ -220,7 +222,7 @@ func (s *script) tellOf(name string, w words) {
 		})
 	case "hear":
 		r := from(name, w.number(1), !w.has("searching"))
-		r.Searching = w.has("searching")
+		r.Searching, r.Late = w.has("searching"), w.has("late")
 		if w.has("spare") {
 			r.Keys = nil
 		}
