@@ -42,8 +42,9 @@ func TestOnlyPartsAreTakenFromTheValidatorThatWillProposeInPlaceOfAnAbsentOne(t 
 	}
 }
 
+// A machine asks for its round's block before it says that it has entered that round.
 func TestPartsOutlastTheRoundsThatAreSkippedBeforeTheirs(t *testing.T) {
-	n := nodeAfter("0 settled 11 parts", "1000 entered 1")
+	n := nodeAfter("0 settled 11 parts", "1000 entered 0, wants")
 	if !n.KeepsParts(oldestParts) || n.KeepsParts(oldestParts+ms) {
 		t.Error("they do not last for oldestParts")
 	}

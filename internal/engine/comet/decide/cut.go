@@ -96,7 +96,7 @@ func (n *Node) FoundWork(waiting time.Duration) {
 // for the last block's attestation, or for earlier rounds to be skipped.
 func (n *Node) KeepsParts(age time.Duration) bool {
 	overdue := min(age, n.facts.Now.Sub(n.ballot.opened))
-	isPrompt := overdue <= min(n.cfg.Interval/4, clockSlack) || n.round() > 0
+	isPrompt := overdue <= min(n.cfg.Interval/4, clockSlack) || n.proposer(0) != n.self
 	return isPrompt && age <= oldestParts && !n.facts.Trial.Failed
 }
 
