@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -77,6 +78,8 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 		return event.Result{Code: event.Forgotten}
 	case b.postdated(id):
 		return event.Result{Code: event.Postdated}
+	case txn.IsFenceKey(op.Key) && b.settings.versions.Rules >= registry.GuardedRules:
+		return refuse(event.Rejected, "the key is one of a connector's fences, and can only be withdrawn")
 	}
 	service := b.service(op.Service)
 	if service == nil {

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/event"
@@ -29,7 +28,7 @@ func (u Unheard) Has(peer string) bool { return u.Others || slices.Contains(u.Pe
 func (u Unheard) MayHaveKey(key string) bool {
 	dateMs, dated := txn.KeyDate(key)
 	isLater := dated && dateMs-limit.KeyLead.Milliseconds() > u.SinceMs
-	return len(u.Peers) > 0 && !isLater && !strings.HasPrefix(key, txn.FenceKeyPrefix)
+	return len(u.Peers) > 0 && !isLater && !txn.IsFenceKey(key)
 }
 
 // unheardRetryAfter is how often a node asks such peers.

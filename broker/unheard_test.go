@@ -24,10 +24,13 @@ func TestB1ABlockGivesNoIndexAndBarsNoKeyThatAnUnheardPeerMayHave(t *testing.T) 
 	f.codes(f.a.Do(next, onKey(txn.Withdraw, "lost"), onKey(txn.Cancel, "lost")), event.Full, event.Full, event.Full)
 	f.codes(f.a.Do(saved, onKey(txn.Withdraw, saved.Key), onKey(txn.Cancel, saved.Key)),
 		event.Known, event.Known, event.Done)
-	f.codes(f.a.Do(onKey(txn.Withdraw, txn.NewDatedKey(f.a.Env.Time)), onKey(txn.Withdraw, txn.FenceKeyPrefix+"0")),
+	f.codes(f.a.Do(onKey(txn.Withdraw, txn.NewDatedKey(f.a.Env.Time)), onKey(txn.Withdraw, "ferry.fence.0")),
 		event.Done, event.Done)
 	f.a.Env.Unheard.Peers = []string{"nobody"}
 	f.codes(f.a.Do(next, onKey(txn.Withdraw, "lost")), event.Saved, event.Done)
+	fence, other := f.calls(0, "ok")[0], f.calls(0, "ok")[0]
+	fence.Key, other.Key = "ferry.fence.1", "ferry.fence.post"
+	f.codes(f.a.Do(fence, other), event.Rejected, event.Saved)
 }
 
 func TestB1NoHandlerCanInsistOnACallToAnUnheardPeer(t *testing.T) {

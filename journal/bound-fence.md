@@ -36,10 +36,9 @@ Under rules 7 the file still decides, since nodes on 0.7.0 read nothing else. Bu
 
 ## The model
 
-`spec/move.pml` has a move, a store out of reach, and two recoveries with old or new kits. It is apart from `gate.pml`, whose 6.4 million states left no room, and was written after the code. It has no error in 5.6 million states, and seven weakened rules fail. Two more mutants show limits:
+`spec/move.pml` has a move, a store out of reach, and two recoveries with old or new kits. It is apart from `gate.pml`, whose 6.4 million states left no room, and was written after the code. It has no error in 5.6 million states, and seven weakened rules fail. One more shows a limit. After a move that could not close its old gates, a kit from before it restores from the old bucket, which lacks the later blocks. The bucket and the kit are exactly as if no move had happened, so only a member can tell. Nodes go on trying to close those gates.
 
-- After a move that could not close its old gates, a kit from before it restores from the old bucket, which lacks the later blocks. The bucket and the kit are exactly as if no move had happened, so only a member can tell. Nodes go on trying to close those gates.
-- If a faulty validator and a lagging one sign the new bucket's first checkpoint, that bucket can lack the last block that was signed through the old one, until the next block is copied. This was seen only in the model, and is not mended.
+Another showed [a loss](bugs/liar-and-laggard-end-a-moved-history.md), which is mended.
 
 ## What is left of the older issues
 

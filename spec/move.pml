@@ -7,17 +7,18 @@
  * before it first signs there. The old store may be out of reach for any seat at any time.
  *
  * Each recovery has a kit that names either store. It announces its generation there, stops the others, counts the
- * gates that nobody has left, and reads. The new store needs a checkpoint first. Its validators then sign one block.
+ * gates that nobody has left, and reads. The new store needs a checkpoint first, of whose two signers the faulty
+ * seat may be one. Its validators then sign one block.
  *
  * mutant NEVER_CLOSES: a seat that moves leaves its old gate open.
  * mutant PASSES_STOP: it moves on though its old gate has a stop.
  * mutant COUNTS_LEFT: a recovery counts the gates that have been left.
+ * mutant COUNTS_ARRIVING: it counts a gate whose seat has yet to try to close its old one.
  * mutant NO_QUORUM: it goes on with one gate.
- * mutant NO_CHECKPOINT: it takes the new store before that has a checkpoint.
+ * mutant COUNTS_AHEAD: it counts a gate whose seat had copied a block to the old store, which the new one lacks.
  * mutant LISTS_FIRST: it lists the generations before it announces its own.
  * mutant FILE_MOVES: an old file takes a seat back to no archive.
  * mutant BLIND_IS_SAFE: claims that an old kit is safe after a move that could not close its gates, and so shows a limit.
- * mutant LIAR_VOUCHES: the faulty seat is one of a checkpoint's two signers, which shows another.
  */
 #define OLD 0
 #define NEW 1
@@ -25,7 +26,7 @@
 #define isTwo(seats) ((seats) & ((seats) - 1))
 
 /* Each store has sets of seats, and sets of generations. The first generation is bit 0. */
-byte opened[2], left[2], stopped[2], copied[2], checkpointed;
+byte opened[2], left[2], stopped[2], copied[2], checkpointed, ahead, arrived;
 byte announced[2], ended[2], copiedBy[2];
 
 /* blind says that a seat has signed at the new store while its old gate was open. */
@@ -50,7 +51,8 @@ proctype validator(byte seat) {
   byte at;
   bool departed;
   do
-  :: d_step { at == OLD -> at = NEW; opened[NEW] = opened[NEW] | bit(seat) }; !(ended[NEW] & 1)
+  :: d_step { at == OLD -> at = NEW; opened[NEW] = opened[NEW] | bit(seat); ahead = ahead | copied[OLD] & bit(seat) };
+     !(ended[NEW] & 1)
   :: at == NEW && !departed ->
      if
 #ifdef NEVER_CLOSES
@@ -61,7 +63,8 @@ proctype validator(byte seat) {
      :: d_step { !(stopped[OLD] & bit(seat)) -> left[OLD] = left[OLD] | bit(seat); departed = true }
 #endif
      :: d_step { blind = true; departed = true }
-     fi
+     fi;
+     arrived = arrived | bit(seat)
   :: d_step {
        departed && !(checkpointed & bit(seat)) ->
        checkpointed = checkpointed | bit(seat); copied[NEW] = copied[NEW] | signers & bit(seat)
@@ -76,16 +79,16 @@ proctype validator(byte seat) {
 
 #ifdef COUNTS_LEFT
 #define gates stopped[at]
-#else
+#elif defined(COUNTS_ARRIVING)
 #define gates (stopped[at] & ~left[at])
+#else
+#define gates (stopped[at] & ~left[at] & (at == NEW -> arrived : 7))
 #endif
 
-#if defined(NO_CHECKPOINT)
-#define isWhole true
-#elif defined(LIAR_VOUCHES)
+#ifdef COUNTS_AHEAD
 #define isWhole (at == OLD || checkpointed)
 #else
-#define isWhole (at == OLD || isTwo(checkpointed))
+#define isWhole (at == OLD || checkpointed && (copied[NEW] || !(opened[NEW] & ahead) || isTwo(opened[NEW] & ~ahead)))
 #endif
 
 #ifdef NO_QUORUM

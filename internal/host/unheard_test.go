@@ -24,7 +24,7 @@ func TestANodeDeniesNoCallThatAnUnheardPeerMayHave(t *testing.T) {
 			t.Errorf("it doubts the peer's pair: %v, and another's: %v", mayHave("bank/pay"), mayHave("mint/pay"))
 		}
 		for key, want := range map[string]bool{
-			"order-1": true, latestLost: true, txn.NewDatedKey(time.Now()): false, txn.FenceKeyPrefix + "7": false,
+			"order-1": true, latestLost: true, txn.NewDatedKey(time.Now()): false, "ferry.fence.7": false,
 		} {
 			if got := h.unheard.mayHave(noneGone, &ledgerv1.CallRef{Service: "pay", Key: key}); got != want {
 				t.Errorf("it doubts the key %s: %v", key, got)

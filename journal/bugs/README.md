@@ -357,6 +357,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [later-result-takes-a-callbacks-room](later-result-takes-a-callbacks-room.md): A later result's document took the room that a Callback waited for.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
 - [legs-count-twice-as-unsettled](legs-count-twice-as-unsettled.md): `status` counted a leg twice until its receipt came.
+- [liar-and-laggard-end-a-moved-history](liar-and-laggard-end-a-moved-history.md): A liar and a laggard could end the history at a new bucket.
 - [liar-hides-last-block](liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.

@@ -14,7 +14,7 @@ import (
 // a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
 // wherever it is held up. See journal/connector-fence.md.
 
-// fenceKey has the prefix by which a ledger knows that a key has no call, even while it doubts others.
+// fenceKey has the form of txn.IsFenceKey, so a ledger answers for it even while it doubts other keys.
 func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
 
 // closeFence returns once each call that was sent before shows in the client's reads, or never will.

@@ -127,10 +127,17 @@ func (k *Keeper) putFenced(ctx context.Context, seat Seat, b Block) error {
 	} else if !errors.Is(unwritten, archive.ErrTaken) {
 		return unwritten
 	}
-	if _, shut := k.checkGate(ctx, key, func() uint64 { return height }); unwritten != nil || shut != nil {
+	own, shut := k.checkGate(ctx, key, func() uint64 { return height })
+	if unwritten != nil || shut != nil {
 		return errors.Join(unwritten, shut)
 	}
-	return k.depart(ctx)
+	if err := k.depart(ctx); err != nil || !own.Arriving {
+		return err
+	}
+	return k.changeGate(ctx, k.gatesPrefix()+tagOf(key), func(g *gate, lost error) error {
+		g.Arriving = false
+		return lost
+	})
 }
 
 func raise(mark *atomic.Uint64, height uint64) {
@@ -255,7 +262,9 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 		} else if g.isLeft(own.Location) {
 			g.MovedTo, g.Started = "", false
 		}
-		g.Location = cmp.Or(g.Location, own.Location)
+		if g.Location = cmp.Or(g.Location, own.Location); k.config.Departure.IsDue() {
+			g.Signed, g.Arriving = max(g.Signed, k.config.Marked), true
+		}
 		return nil
 	})
 }

@@ -54,7 +54,7 @@ func (v *validator) boot(at Site) *validator {
 	v.Keeper = NewKeeper(Config{
 		Site: at, Generation: v.h.generation, Store: v.h.blocks, Verifiers: attest.NewVerifiers(), OffSite: true,
 		Departure: departure, Stopped: func(*Stop) { v.stopped = true }, Trouble: func(string) {},
-		Archived: v.h.blocks.Height, Logger: slog.New(slog.DiscardHandler),
+		Marked: v.h.blocks.Height(), Archived: v.h.blocks.Height, Logger: slog.New(slog.DiscardHandler),
 		Metrics: NewMetrics(prometheus.NewRegistry()),
 	})
 	v.Fence(v.seat)

@@ -18,7 +18,11 @@ type gate struct {
 	Started bool `json:"started,omitempty"`
 	// Floor is the first height of which no copy may have been deleted. A free name below it shows nothing.
 	Floor uint64 `json:"floor"`
-	Stop  *Stop  `json:"stop,omitempty"`
+	// Signed is the last block that the validator may have signed through another archive, before it moved here.
+	Signed uint64 `json:"signed,omitempty"`
+	// Arriving says that it has yet to try to close its gate there, by which a recovery could still go.
+	Arriving bool  `json:"arriving,omitempty"`
+	Stop     *Stop `json:"stop,omitempty"`
 	// MovedTo says where the validator signs now, if it has left.
 	MovedTo string `json:"moved_to,omitempty"`
 	// Edition is that of the archive for which it has left.

@@ -77,6 +77,8 @@ type Config struct {
 	// Departure and Stopped are needed once the ledger is fenced. A node that is stopped must give no more answers.
 	Departure *Departure
 	Stopped   func(*Stop)
+	// Marked is the last block that the node may have signed before it started.
+	Marked uint64
 	// WantBlock, if set, has the ledger make a block, without which no checkpoint begins.
 	WantBlock func()
 	Logger    *slog.Logger

@@ -30,7 +30,7 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 			return later, err
 		}
 	}
-	moved, err := r.moved(r.roots[len(r.roots)-1])
+	moved, err := r.elsewhere(known, r.roots[len(r.roots)-1], height)
 	return 0, cmp.Or(err, moved)
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -118,6 +119,20 @@ func isNamedFor(o archive.Object, roots ...route.TrustRoot) bool {
 			return publicTag(key) == tagIn(o)
 		})
 	})
+}
+
+// elsewhere returns a doubt if some validators may have attested blocks after a height through another archive, which
+// they have moved to or come from.
+func (r *Reader) elsewhere(in generation.Generation, root route.TrustRoot, height uint64) (doubt, failure error) {
+	if doubt, err := r.moved(root); doubt != nil || err != nil {
+		return doubt, err
+	}
+	gates, err := r.site.Gates(r.ctx, in)
+	if later := gates.signedAfter(height, root); later > 0 && err == nil {
+		return fmt.Errorf("its validators had signed up to block %d when they moved the archive here, and it lacks "+
+			"that block: copy to it each object of the former place that it lacks", later), nil
+	}
+	return nil, err
 }
 
 // moved returns a doubt if the last word of an honest one of some validators is that it has left the site.

@@ -119,7 +119,7 @@ func (r *Reader) Confirms(earlier Rebuilt) bool {
 	}
 	r.learn(earlier.root)
 	end, unjudged := r.walk(r.lineage[0]).end(earlier.Height - 1)
-	moved, unread := r.moved(earlier.root)
+	moved, unread := r.elsewhere(earlier.Generation, earlier.root, earlier.Height)
 	return cmp.Or(unjudged, end.doubt, moved, unread) == nil && !end.isClaimed &&
 		end.last.Commitment == earlier.commitment
 }
@@ -315,7 +315,7 @@ func (b *rebuilding) rerun(c *blockCopy) error {
 // doubt judges the end of the blocks. Only the next one may have begun to reach the archive.
 func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	height := b.last.GetHeight()
-	if moved, err := b.moved(b.root); moved != nil || err != nil {
+	if moved, err := b.elsewhere(b.lineage[0].generation, b.root, height); moved != nil || err != nil {
 		return moved, err
 	}
 	end, err := b.walk(b.lineage[0]).end(height)

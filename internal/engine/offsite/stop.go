@@ -57,17 +57,26 @@ type Stopped struct {
 	// Elsewhere has the other Locations at which validators opened them, or to which they have moved. This archive may
 	// then be a replica, or a former one.
 	Elsewhere []string
-	// here has the tags of the other gates. Of those, started show a finished start, and shut have a stop.
-	here, started, shut []string
+	// here has the tags of the other gates. Of those, started show a finished start, shut have a stop, and arrived are
+	// not Arriving.
+	here, started, shut, arrived []string
 	// floors has each of those gates' Floor.
 	floors []uint64
+	// signed has the Signed of every gate, by its tag.
+	signed map[string]uint64
 }
 
 func (s *Stopped) count(tag string, g gate, here string) {
-	s.Seats++
+	if s.Seats++; s.signed == nil {
+		s.signed = map[string]uint64{}
+	}
+	s.signed[tag] = max(s.signed[tag], g.Signed)
 	if at := cmp.Or(g.MovedTo, g.Location); at == here {
 		if s.here = append(s.here, tag); g.hasStarted(here) {
 			s.started = append(s.started, tag)
+		}
+		if !g.Arriving {
+			s.arrived = append(s.arrived, tag)
 		}
 		if s.floors = append(s.floors, g.Floor); g.Stop != nil {
 			s.shut = append(s.shut, tag)
@@ -79,7 +88,7 @@ func (s *Stopped) count(tag string, g gate, here string) {
 
 // Covers reports whether so many of a set's validators sign through this archive that no quorum is left without it,
 // even if some of those are faulty.
-func (s Stopped) Covers(root route.TrustRoot) bool { return areQuorum(s.here, root) }
+func (s Stopped) Covers(root route.TrustRoot) bool { return areQuorum(s.arrived, root) }
 
 // Holds is Covers for the gates that were read with a stop in them.
 func (s Stopped) Holds(root route.TrustRoot) bool { return areQuorum(s.shut, root) }
@@ -92,6 +101,23 @@ func (s Stopped) prunedAt(height uint64) (tags []string) {
 		}
 	}
 	return tags
+}
+
+// signedAfter returns a block after a height that a set may have attested before it moved here, or zero. A quorum
+// that had signed none has a sound seat in common with the signers of any.
+func (s Stopped) signedAfter(height uint64, root route.TrustRoot) (later uint64) {
+	var level []string
+	for tag, signed := range s.signed {
+		if signed <= height {
+			level = append(level, tag)
+		} else if countSeats([]string{tag}, root) > 0 {
+			later = max(later, signed)
+		}
+	}
+	if areQuorum(level, root) {
+		return 0
+	}
+	return later
 }
 
 func areQuorum(tags []string, root route.TrustRoot) bool {

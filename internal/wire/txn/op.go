@@ -20,8 +20,6 @@ const (
 	DefaultTimeout = 10 * time.Minute
 	// BrokerKeyPrefix starts the keys that the broker gives to handlers' sends, and dated keys.
 	BrokerKeyPrefix = "~"
-	// FenceKeyPrefix starts the keys that connectors withdraw, to bar the calls that name them. None has a call.
-	FenceKeyPrefix = "ferry.fence."
 )
 
 // Kind is what an operation does.
