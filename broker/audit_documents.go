@@ -37,6 +37,8 @@ func (v *View) recountDocuments(all balances, record byte, id, value []byte) {
 		v.recountUse(all, v.pairByID(owner), number)
 	case sentRecord:
 		all.count(documentKey(record, id), "sent documents", in.Uint())
+	case namingRecord:
+		all.count(documentKey(record, id), "calls that name it", in.Uint())
 	case loanRecord:
 		if t, pinned, _ := v.loan(document.Ticket(id)); !t.ofResult {
 			all.find(copyKey(t.service, t.ID), "calls' loans", 1)
@@ -90,6 +92,8 @@ func (v *View) recountUse(all balances, p *pair, index uint64) {
 	for _, ref := range u.refs {
 		if p.source {
 			all.count(copyKey(service, ref.ID), "calls' loans", 1)
+		} else if u.naming {
+			all.find(namingKey(service, ref.ID, p.routes.peer.Name), "calls that name it", 1)
 		}
 	}
 	all.find(useKey(p, index), "calls that await", min(uint64(len(u.wants)), 1))

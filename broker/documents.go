@@ -38,6 +38,7 @@ const (
 	awaitingRecord = 'a' // pair: its calls that lack a document
 	chargeRecord   = 't' // peer: what counts against its quota
 	sentRecord     = 'n' // peer, [callee]: the documents of calls that have no receipt
+	namingRecord   = 'N' // service, ID, peer: how many open calls of that peer's name the document
 	lookRecord     = 'k' // service: the clock and the lived time when its rests were last looked at
 	gapRecord      = 'g' // the time of the last block that came after a long doubt
 	lineRecord     = 'L' // kind, name: the ends of a line
@@ -250,6 +251,8 @@ func (b *Block) takeDocument(op *txn.Op) event.Result {
 		b.expire(op.Service)
 	case txn.Enrol:
 		b.enrolService(op.Service)
+	case txn.Strayed:
+		return b.takeStray(op)
 	default:
 		return b.takeNews(op)
 	}

@@ -233,11 +233,45 @@ func TestA5ACallThatWaitsForRoomKeepsADocumentThatItsPeerThenBrings(t *testing.T
 	arrived.Index = w.Number
 	o.customs.Do(arrived)
 	o.expectWants(o.customs, bill) // The second call is open.
-	var early error
-	if o.customs.Do(onDocument(txn.Erase, broker.Echo, bill))[0].Code != event.InUse {
-		early = errors.New("it was erased under an open call")
+	o.expect(o.customs, onDocument(txn.Erase, broker.Echo, bill), event.InUse)
+	setPeriod(o.customs, broker.Echo, time.Second)
+	o.pass(2 * time.Second)
+	o.expectKept(o.customs, broker.Echo, bill, true)
+	o.bring(o.customs)
+	o.expectOutcome("second", contract.Executed, "second")
+	o.expect(o.customs, onDocument(txn.Erase, broker.Echo, bill), event.Done)
+}
+
+func strayed(peer string, ref document.Ref) txn.Op {
+	op := onDocument(txn.Strayed, broker.Echo, ref)
+	op.Index, op.Body = ref.Size, append(ref.ID[:], peer...)
+	return op
+}
+
+func TestA3ADocumentThatComesAsItsCallEndsIsChargedAndNotBarred(t *testing.T) {
+	o := newOffices(t, nil)
+	setQuota(o.customs, "port", max(bill.Size, scan.Size))
+	o.port.Do(attaching("late", "customs/echo", bill))
+	o.exchange()
+	arrivals := o.customs.Arrivals()
+	o.port.Do(txn.Op{Kind: txn.Cancel, Service: broker.Echo, Key: "late"})
+	o.exchange()
+	o.expect(o.customs, arrivals[0], event.TooLate)
+	o.expect(o.customs, strayed("nobody", bill), event.UnknownPeer)
+	for range 2 {
+		o.expect(o.customs, strayed("port", bill), event.Done)
 	}
-	openbug.Shows(t, "An erasure can fail a call that waits for room for the same document", early)
+	o.expect(o.customs, onDocument(txn.Sweep, broker.Echo, bill), event.TooLate)
+
+	o.port.Do(attaching("other", "customs/echo", scan), attaching("again", "customs/echo", bill))
+	o.exchange()
+	o.bring(o.customs)
+	o.expectOutcome("other", contract.Failed, "over_quota")
+	o.expectOutcome("again", contract.Executed, "again")
+	o.expect(o.customs, onDocument(txn.Erase, broker.Echo, bill), event.Done)
+	o.expect(o.customs, strayed("port", bill), event.Done)
+	o.deliver(o.customs, scan)
+	o.expectKept(o.customs, broker.Echo, scan, true)
 }
 
 // forwarding has a service at port that passes each result's documents on to bank, unless it is told to wait.

@@ -42,6 +42,8 @@ type use struct {
 	shown   document.Refs
 	// unasked says that a destination has made no wants yet, and counted that a source has the call among its sent.
 	unasked, counted bool
+	// naming says that a destination has the call among those that name each of its documents.
+	naming bool
 }
 
 // inUse returns the documents that the call keeps from erasure.
@@ -69,7 +71,8 @@ func (s *state) use(p *pair, index uint64) (u use, found bool) {
 		if number := r.Uint(); number != noWant {
 			u.wants = append(u.wants, number)
 		} else {
-			u.guarded, u.unasked, u.counted, u.shown = r.Bool(), r.Bool(), r.Bool(), document.ReadRefs(&r)
+			u.guarded, u.unasked, u.counted, u.naming = r.Bool(), r.Bool(), r.Bool(), r.Bool()
+			u.shown = document.ReadRefs(&r)
 		}
 	}
 	mustDecode("call's documents", r.Done())
@@ -83,7 +86,7 @@ func (b *Block) setUse(p *pair, index uint64, u *use) {
 	out := codec.AppendBytes(u.ofResult.Append(u.refs.Append(slices.Clone(u.secret[:]))), u.failure)
 	if out = codec.AppendUints(out, u.wants...); u.guarded || u.counted {
 		out = codec.AppendBool(codec.AppendBool(codec.AppendUints(out, noWant), u.guarded), u.unasked)
-		out = u.shown.Append(codec.AppendBool(out, u.counted))
+		out = u.shown.Append(codec.AppendBool(codec.AppendBool(out, u.counted), u.naming))
 	}
 	b.store.Set(useKey(p, index), out)
 }
@@ -105,6 +108,9 @@ func (b *Block) endWants(p *pair, index uint64, u *use) {
 func (b *Block) endUse(p *pair, index uint64, u *use) {
 	if b.endWants(p, index, u); u.counted {
 		b.countSent(p, -len(u.refs)) // A deal can end before a leg has its receipt.
+	}
+	if u.naming {
+		b.countNaming(p, u.refs, -1)
 	}
 	for _, ref := range u.inUse(p) {
 		if p.source {
@@ -165,7 +171,8 @@ func (b *Block) wantForCall(message *arrival) {
 	}
 	u := use{refs: parcel.Refs, secret: parcel.Secret, guarded: true, unasked: true}
 	if service := b.service(p.name.To); service != nil && service.admits(p) {
-		u.shown = b.useShownBefore(p, u.refs)
+		u.shown, u.naming = b.useShownBefore(p, u.refs), true
+		b.countNaming(p, u.refs, 1)
 	}
 	b.setUse(p, message.index, &u)
 	if _, _, behind := b.firstUnasked(p); !behind {
@@ -184,6 +191,27 @@ func (b *Block) useShownBefore(p *pair, refs document.Refs) (shown document.Refs
 		}
 	}
 	return shown
+}
+
+func namingKey(service string, id document.ID, peer string) []byte {
+	return documentKey(namingRecord, append(append(codec.AppendBytes(nil, service), id[:]...), peer...))
+}
+
+func (b *Block) countNaming(p *pair, refs document.Refs, by int64) {
+	for _, ref := range refs {
+		key := namingKey(p.name.To, ref.ID, p.routes.peer.Name)
+		if count := new(codec.NewReader(b.store.Get(key))).Uint() + uint64(by); count > 0 {
+			b.store.Set(key, codec.AppendUints(nil, count))
+		} else {
+			b.store.Delete(key)
+		}
+	}
+}
+
+// isNamedBySender reports whether the peer that has brought a copy has an open call with it. That call may have come
+// before the copy, and have yet to be asked for its documents.
+func (b *Block) isNamedBySender(c *copyOf) bool {
+	return c.sender != "" && b.store.Get(namingKey(c.service, c.id, c.sender)) != nil
 }
 
 // wantOrDoom is wantForCall under rules 7.

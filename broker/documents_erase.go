@@ -24,7 +24,7 @@ func (b *Block) takeErasure(op *txn.Op) event.Result {
 		return event.Result{Code: event.Done}
 	case op.Action == txn.Sweep && c.held():
 		return refuse(event.TooLate, "a call has had the document")
-	case c.calls > 0:
+	case c.calls > 0 || b.isNamedBySender(&c):
 		return refuse(event.InUse, "a call that has the document is open: erase it once that has ended")
 	case c.lent > 0 || b.hasOldLoan(&c):
 		return refuse(event.InUse, "the document went with a result, and the caller has yet to fetch it: erase it "+

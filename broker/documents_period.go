@@ -132,7 +132,7 @@ func (b *Block) expire(service string) {
 
 func (b *Block) endPeriod(c *copyOf) {
 	switch {
-	case b.hasOldLoan(c):
+	case b.hasOldLoan(c) || b.isNamedBySender(c):
 		b.editCopy(c.service, c.id, b.rest)
 	case c.lent+c.named > 0:
 		b.editCopy(c.service, c.id, func(c *copyOf) { c.overdue = true })

@@ -295,13 +295,7 @@ func (b *Block) takeArrival(p *pair, w *want) {
 	shows := u.guarded && c.erasure == 0 && !u.shown.Has(w.ID)
 	b.dropWant(w)
 	b.editCopy(w.service, w.ID, func(c *copyOf) {
-		if c.size == 0 && c.erasure == 0 {
-			if c.size, c.sender = w.Size, w.peer; b.settings.guardsDocuments() {
-				c.arrivedMs = b.nowMs
-			}
-			b.editCharge(w.peer, func(t *charge) { t.bytes += w.Size })
-		}
-		if shows {
+		if b.chargeCopy(c, w.peer, w.Size); shows {
 			c.calls, u.shown = c.calls+1, append(u.shown, w.Ref)
 		}
 		b.rest(c)
@@ -318,4 +312,33 @@ func (b *Block) takeArrival(p *pair, w *want) {
 	if shows || !w.ofResult {
 		b.setUse(p, w.index, &u)
 	}
+}
+
+// chargeCopy makes a copy a peer's, unless the service has or had it.
+func (b *Block) chargeCopy(c *copyOf, peer string, size uint64) {
+	if c.size == 0 && c.erasure == 0 {
+		if c.size, c.sender = size, peer; b.settings.guardsDocuments() {
+			c.arrivedMs = b.nowMs
+		}
+		b.editCharge(peer, func(t *charge) { t.bytes += size })
+	}
+}
+
+// takeStray follows a document that became whole just as its want ended. Only an erasure could destroy it now, which
+// would bar it from every later call. So it is held as if it had come in time, whatever room is left.
+func (b *Block) takeStray(op *txn.Op) event.Result {
+	id, peer := document.ID(op.Body), string(op.Body[len(document.ID{}):])
+	if b.routesWith(peer) == nil {
+		return refuse(event.UnknownPeer, "%s is not a peer of %s", peer, b.broker.config.Ledger)
+	}
+	if c := b.copyOf(op.Service, id); c.size == 0 && c.erasure == 0 {
+		b.editCopy(op.Service, id, func(c *copyOf) {
+			b.chargeCopy(c, peer, op.Index)
+			b.rest(c)
+		})
+		if c.wants > 0 {
+			b.stirLines()
+		}
+	}
+	return event.Result{Code: event.Done}
 }

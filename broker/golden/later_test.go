@@ -30,6 +30,7 @@ var storiesSince = map[uint32]map[string]story{
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},
 		"settled document": {play: settledDocument}, "leg outlives two": {play: legOutlivesTwo},
 		"named admins":                  {play: namedAdmins},
+		"stray document":                {play: strayDocument},
 		"unheard peers":                 {play: unheardPeers},
 		"endorsed without consents":     {play: endorsedWithoutConsents},
 		"first record of former admins": {play: firstRecordOfFormerAdmins},

@@ -99,3 +99,23 @@ func leaps(w *world) {
 		s.is(s.ran(s.a, "Timer"), 2*runs)
 	}
 }
+
+// A document is held and charged though its call has ended, and an open call of its sender's keeps another.
+func strayDocument(w *world) {
+	s := w.stage("ab", clerk()).acquainted()
+	s.a.Attaches, s.b.Attaches = true, true
+	late, bill := brokertest.Document("late"), brokertest.Document("bill")
+	s.do(s.b, txn.Op{
+		Kind: txn.Document, Action: txn.Strayed, Service: broker.Echo, Index: late.Size, Body: append(late.ID[:], 'a'),
+	})
+	s.is(s.b.Documents(&ledgerv1.DocumentsRequest{Service: broker.Echo, Id: late.ID[:]}).Held, true)
+	for range 2 {
+		call := s.call("b/echo", "")
+		call.Attachments = document.ListsOf(document.Refs{bill})
+		s.do(s.a, call)
+	}
+	s.rounds(2)
+	s.do(s.b, s.b.Arrivals()[0])
+	s.do(s.b, txn.Op{Kind: txn.Document, Action: txn.Erase, Service: broker.Echo, Body: bill.ID[:]})
+	s.is(last(s.b).Results[0].Code.Refusal(), true)
+}

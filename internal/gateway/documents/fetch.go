@@ -145,6 +145,9 @@ func (f *fetch) tell(ctx context.Context, err error) {
 // report says how the want has ended.
 func (f *fetch) report(ctx context.Context, action txn.Action, body []byte) (over bool, err error) {
 	reply := f.own(ctx, f.want.Service, action, f.want.Number, body)
+	if reply.Code == event.TooLate {
+		f.leave(ctx)
+	}
 	return reply.Failure == nil || reply.Code == event.TooLate, failed(reply.Failure)
 }
 
@@ -187,10 +190,16 @@ func (f *fetch) advance(ctx context.Context, number uint64) (over bool, err erro
 	return false, err
 }
 
-// leave follows a want's end. Parts that this gateway wrote may have landed after an erasure, or be all that came. If
-// it fails, the folder's mark has the sweep do it.
+// leave follows a want's end. Parts that this gateway wrote may have landed after an erasure, or be all that came, or
+// have made the document whole too late. If it fails, the folder's mark has the sweep do it.
 func (f *fetch) leave(ctx context.Context) {
-	if f.head.Manifest != nil && f.shelf.checkNotErased(ctx, f.head.copyName) == nil && !f.sealed {
+	switch {
+	case f.head.Manifest == nil || f.shelf.checkNotErased(ctx, f.head.copyName) != nil:
+	case f.whole:
+		if record, err := f.record(ctx, f.head.copyName); err == nil && f.mayStray(record) {
+			_ = f.reportStray(ctx, &f.head, f.want.Peer)
+		}
+	case !f.sealed:
 		_, _ = f.dropTransfer(ctx, f.head.copyName, f.head.folder)
 	}
 }
@@ -243,7 +252,7 @@ func (f *fetch) chooseFolder(ctx context.Context) error {
 		err = f.shelf.index(ctx, f.head.copyName, f.head.folder)
 	}
 	if err == nil {
-		err = f.shelf.mark(ctx, f.head.service, f.head.folder, home)
+		err = f.shelf.markTransfer(ctx, &f.head, f.want.Peer)
 	}
 	if err != nil {
 		return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)

@@ -30,10 +30,12 @@ type fakeLedger struct {
 	behind time.Duration
 	mu     sync.Mutex
 	log    []*ferryv1.Erasure
+	rules  uint32
+	strays []txn.Op
 }
 
 func (l *fakeLedger) Registry() *registry.Registry {
-	return &registry.Registry{Services: []registry.Service{{Name: "echo"}}}
+	return &registry.Registry{Versions: registry.Versions{Rules: l.rules}, Services: []registry.Service{{Name: "echo"}}}
 }
 
 func (l *fakeLedger) Registered(context.Context, string) (*registry.Service, *ferryv1.Failure) {
@@ -63,6 +65,8 @@ func (l *fakeLedger) Read(
 func (l *fakeLedger) Submit(_ context.Context, op txn.Op) submit.Reply {
 	if op.Action == txn.Erase || op.Action == txn.Sweep {
 		l.erase(document.ID(op.Body))
+	} else if op.Action == txn.Strayed {
+		l.strays = append(l.strays, op)
 	}
 	return submit.Reply{}
 }

@@ -204,6 +204,11 @@ func (s *sweeper) sweepDocument(ctx context.Context, name copyName, folder strin
 	if err != nil || record.Held {
 		return err == nil, err
 	}
+	if s.mayStray(record) && !record.Wanted {
+		if isStray, err := s.sweepStray(ctx, name, folder); isStray || err != nil {
+			return err == nil, err
+		}
+	}
 	if record.Erasure == nil {
 		if overdue, err := s.isOverdue(ctx, name.service, folder, m); !overdue {
 			return false, err

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/document"
 )
 
@@ -75,7 +76,7 @@ func TestASweeperThatIsPausedDestroysNoDocumentThatWasConfirmed(t *testing.T) {
 func TestNoFolderThatAnOlderGatewayFetchesIntoIsAbandoned(t *testing.T) {
 	r := newRig(t, t.TempDir())
 	begin := func(id document.ID) *fetch {
-		f := &fetch{Keeper: r.Keeper, head: head{copyName: copyName{"echo", id}}}
+		f := &fetch{Keeper: r.Keeper, want: &ledgerv1.Transfer{Peer: "bank"}, head: head{copyName: copyName{"echo", id}}}
 		r.must(f.chooseFolder(t.Context()))
 		return f
 	}

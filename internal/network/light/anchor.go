@@ -56,12 +56,34 @@ type Anchor struct {
 	Since uint64 `json:"since"`
 	// Seen is when they, or earlier ones, were last shown to be in office.
 	Seen time.Time `json:"seen"`
+	// Falls are the later dates that Seen had before the clock was lately set back, which may have been the right ones.
+	Falls []Fall `json:"falls,omitempty"`
 	// listed says that this is only the network file's word, and that no anchor is stored.
 	listed bool
 }
 
-// Expired reports whether the anchor proves nothing any more.
-func (a Anchor) Expired() bool { return !a.Seen.IsZero() && time.Since(a.Seen) > TrustingPeriod }
+// A Fall is a step back of an anchor's date.
+type Fall struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+const mostFalls = 8
+
+// Expired reports whether the anchor proves nothing any more. A date from which it fell counts only once the clock is
+// back there, so one from a clock that was ahead does not keep it alive until then.
+func (a Anchor) Expired() bool {
+	isUndone := func(f Fall) bool { return time.Since(f.From) >= 0 && time.Since(f.From) <= TrustingPeriod }
+	return !a.Seen.IsZero() && time.Since(a.Seen) > TrustingPeriod && !slices.ContainsFunc(a.Falls, isUndone)
+}
+
+// fallsAt returns those of the anchor that follows at some date. A clock that has stood for a whole period is right.
+func (a Anchor) fallsAt(now time.Time) []Fall {
+	falls := slices.DeleteFunc(append(slices.Clone(a.Falls), Fall{a.Seen.Round(0), now}), func(f Fall) bool {
+		return !now.Before(f.From) || now.Sub(f.To) > TrustingPeriod
+	})
+	return falls[max(len(falls)-mostFalls, 0):]
+}
 
 // Fingerprint names a set of validators briefly enough to read out.
 func Fingerprint(root route.TrustRoot) string {
@@ -96,7 +118,7 @@ func (o Origin) Anchor() (Anchor, error) {
 	case stored.First != Fingerprint(o.Roots[0]):
 		return listed, nil // The operator has put another network file here.
 	case stored.Listed < len(o.Roots) && slices.ContainsFunc(o.Roots[:len(o.Roots)-1], stored.Root.Equal):
-		return Anchor{Root: listed.Root, Seen: stored.Seen}, nil
+		return Anchor{Root: listed.Root, Seen: stored.Seen, Falls: stored.Falls}, nil
 	}
 	return stored.Anchor, nil
 }

@@ -133,6 +133,7 @@ func (c *Client) see(v view) view {
 	// The stored date is by the wall clock, and is put right when that is.
 	stale := c.stored.listed || v.anchor.Seen.Round(0).Sub(c.stored.Seen).Abs() > storeEvery
 	if kept := v.anchor; stale || !kept.Root.Equal(c.stored.Root) {
+		kept.Falls = c.stored.fallsAt(kept.Seen.Round(0))
 		c.stored = kept
 		if err := c.config.Origin.store(kept); err != nil {
 			c.config.Logger.Error("cannot record the validators, so a restart begins with older ones", "error", err)

@@ -244,6 +244,29 @@ func TestADateFromAClockThatWasAheadIsPutRightAtTheNextContact(t *testing.T) {
 	})
 }
 
+// The stored date is the true one, and the clock is a year behind it until the sleep.
+func TestAClockThatWasBehindEndsNoTrust(t *testing.T) {
+	for _, stands := range []time.Duration{0, TrustingPeriod + 2*storeEvery} {
+		synctest.Test(t, func(t *testing.T) {
+			s, right := successionOf(4), time.Now().AddDate(1, 0, 0)
+			origin := s.origin(t)
+			if err := origin.store(Anchor{Root: s[0].root(), Seen: right}); err != nil {
+				t.Fatal(err)
+			}
+			for range 3 {
+				_ = expect(t, readerOf(origin), s[0], s.nodes(0, 1, 2))
+				time.Sleep(stands / 2)
+			}
+			time.Sleep(time.Until(right))
+			if err := readerOf(origin).Err(); (err == nil) != (stands == 0) {
+				t.Errorf("after a clock that stood for %v: %v", stands, err)
+			}
+			time.Sleep(TrustingPeriod + time.Second)
+			_ = expect(t, readerOf(origin), nil, s.nodes(0, 1, 2))
+		})
+	}
+}
+
 func TestAHungNodeHoldsUpFewCanvasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := successionOf(4)

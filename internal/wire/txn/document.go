@@ -7,6 +7,8 @@ import (
 
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/document"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	attachedPrefix = 0x2e
 	// attachedDomain starts the content of a call that has attachments.
 	attachedDomain = "ferry/attached/v1"
+	// StrayRules is the first version of the rules that has Strayed.
+	StrayRules = 8
 	// TroubleBytes bounds the text of a Troubled.
 	TroubleBytes = 200
 )
@@ -41,6 +45,9 @@ const (
 	Unwanted
 	// Tombstoned says that it never will be, since the store has erased the document.
 	Tombstoned
+	// Strayed is Arrived for a document whose want has ended meanwhile. Index is its size, and Body its ID and then its
+	// sender's name.
+	Strayed
 )
 
 // IsGatewaysOwn reports whether an operation needs no token.
@@ -49,8 +56,13 @@ func (op *Op) IsGatewaysOwn() bool { return op.Kind == Document && op.Action != 
 func (op *Op) checkDocument() error {
 	namesID := op.Action == Erase || op.Action == Sweep || op.Action == Arrived
 	switch {
-	case op.Action < Erase || op.Action > Tombstoned:
+	case op.Action < Erase || op.Action > Strayed:
 		return fmt.Errorf("unknown action %d on a document", op.Action)
+	case op.Action == Strayed:
+		peer := op.Body[min(len(op.Body), len(document.ID{})):]
+		if !route.ValidName(string(peer)) || op.Index == 0 || op.Index > limit.DocumentBytes {
+			return errors.New("a document that has strayed needs its ID, its sender and its size")
+		}
 	case namesID && len(op.Body) != len(document.ID{}):
 		return errors.New("a document's ID has 32 bytes")
 	case !namesID && (len(op.Body) > TroubleBytes || !utf8.Valid(op.Body)):

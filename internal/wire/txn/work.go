@@ -29,6 +29,9 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
+	if op.Kind == Document && op.Action == Strayed {
+		return StrayRules
+	}
 	if op.Kind == Document || op.Attached() != nil {
 		return document.Rules
 	}
