@@ -65,7 +65,8 @@ func (l *fakeLedger) Read(
 func (l *fakeLedger) Submit(_ context.Context, op txn.Op) submit.Reply {
 	if op.Action == txn.Erase || op.Action == txn.Sweep {
 		l.erase(document.ID(op.Body))
-	} else if op.Action == txn.Strayed {
+	}
+	if op.Action == txn.Strayed {
 		l.strays = append(l.strays, op)
 	}
 	return submit.Reply{}

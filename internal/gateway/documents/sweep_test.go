@@ -76,7 +76,7 @@ func TestASweeperThatIsPausedDestroysNoDocumentThatWasConfirmed(t *testing.T) {
 func TestNoFolderThatAnOlderGatewayFetchesIntoIsAbandoned(t *testing.T) {
 	r := newRig(t, t.TempDir())
 	begin := func(id document.ID) *fetch {
-		f := &fetch{Keeper: r.Keeper, want: &ledgerv1.Transfer{Peer: "bank"}, head: head{copyName: copyName{"echo", id}}}
+		f := &fetch{Keeper: r.Keeper, want: new(ledgerv1.Transfer), head: head{copyName: copyName{"echo", id}}}
 		r.must(f.chooseFolder(t.Context()))
 		return f
 	}
