@@ -67,3 +67,34 @@ Streams and waits together, or 32,768 workers, were not tried, and by these figu
 This stays open, since no check at the destination can mend it. A sound source with one call of 32 KiB on each of 256 lanes put 8 MiB into inboxes that allow 512 KiB, four times what the liar of
 `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` sends. With one lane it put in 288 KiB. R28 lets every pair have something, so that a stuck pair stops no other, and a source names its own pairs.
 A liar that is held to R28 would only use more lanes. A bound for the whole route needs a new feature on routes, and a liar would not name it, for as long as peers that lack it are served.
+
+## A gateway that knows its memory
+
+This mends the miss above. The chart now passes its request in `GOMEMLIMIT`, so nothing has to be detected.
+
+| Option | Why not |
+|---|---|
+| Have the chart request what the limits add up to | That is about 8 GiB for a process that usually has 60 MiB, and HTTP/2's windows are not in that sum. |
+| Scale each limit to the memory | All kinds at once must fit, so a token would get 4,096 streams in 1 GiB, and a hub's bytes an eighth of their room. Whatever no account knows would still be unbounded. |
+| One account of bytes for all kinds | A token's waits for a dead peer would keep out its calls to the others. |
+| **Measure what the process keeps, and let no share hold more than is spare** | Chosen. It is the rule of the halves again, and the measure includes what nobody has thought of. |
+
+Caches and the operations that wait for a block are fixed parts of the limit. The loads below are those of the test, with `-greed`, on four cores that they shared with the gateway and a busy machine.
+Each cell is one run's peak resident MiB, with about 60 of the program's own pages. A load's figure includes what the one before had left.
+
+| The design, and the memory given | Idle streams | Large batches | Calls whose answers are unread | All nine loads at once |
+|---|---|---|---|---|
+| None, as before | | | | 2,153, when the test stopped |
+| Shares, and streams that are held back are reset; 512 | 461 | 479 | **615** | |
+| The same; 1,024 | 754 | 886 | **1,064** | |
+| Shares, and [a charge for each stream's backlog](../experiments/memory); 512 | 410 | 479 | **610**, 474, 472 | 478, **866, 518** |
+| Shares, resets, a brake on input and wider margins; 512 | 346 | 438, 435 | 459, 451 | 438, **536** |
+| **The same; 1,024** | 658 | 799 | 839 | 889, 791, 798, 847 |
+
+So 512 MiB is still too little for all at once, and the chart requests 1 GiB. A sound batch of 5 KB calls at full speed takes 330 MiB too.
+
+Two guesses were wrong. I thought that a reset after each collection would be soon enough, but a hundred connections fill their windows within one. I then thought that a stream could be charged for its backlog.
+But a connection's reader runs ahead of handlers that have yet to be scheduled, and 278 MB of that run's heap was such data. Only the socket is ahead of that, so the brake is there.
+
+**CPU is not shared out.** Beside each single load, another token's calls never failed, and the slowest took 2.1 s. Beside all at once they took up to 9 s, and in two runs of five one was `UNAVAILABLE`, since the gateway had fallen behind its ledger.
+The load had the same four cores, and that was not told apart from the gateway's own work. Half-sent requests, HTTP/1 and documents were not tried.

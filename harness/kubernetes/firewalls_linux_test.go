@@ -34,7 +34,10 @@ func TestTheChartSetsAProxyAndKeepsInnerAddressesInside(t *testing.T) {
 	for _, process := range []string{"node1", "gateway0", "relay-0"} {
 		expect("statefulset port-"+process, container+"env[*].value}", "minio,a.port.svc,b.port.svc http://proxy:3128")
 	}
-	c.run(helm + "proxy.secretName=proxy")
+	const memory = container + `env[?(@.name=="GOMEMLIMIT")].valueFrom.resourceFieldRef.resource}`
+	expect("statefulset port-gateway0", memory, "requests.memory")
+	c.run(helm + "proxy.secretName=proxy,gateway.resources.limits.memory=2Gi")
+	expect("statefulset port-gateway0", memory, "limits.memory")
 	expect("statefulset port-node1", container+"env[1].valueFrom.secretKeyRef.name}", "proxy")
 
 	expect("services", "{.items[*].metadata.name}/{.items[*].spec.type}",

@@ -77,7 +77,7 @@ func newShares() *shares {
 	return &shares{
 		historyReads: turns(maxHistoryReads), reads: turns(maxTokenReads), archiveReads: turns(maxTokenArchiveReads),
 		queries: turns(maxQueries / 2), inboxReads: turns(maxInboxReads / 2),
-		lookups: sharedLookups{slots: turns(lookupReads)}, decoding: semaphore.NewWeighted(maxDecodingBytes),
+		lookups: sharedLookups{slots: turns(lookupReads)}, decoding: semaphore.NewWeighted(decodingBytes),
 	}
 }
 
@@ -206,12 +206,14 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer g.requests.GiveBack(&t.requests, 1)
 		if !g.requests.Take(&t.requests, 1) {
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
-				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
+				"the token has used its share of the %d requests in progress, or of the gateway's memory; "+
+					"send calls in batches", maxOpenRequests)))
 		}
 		leave, ok := t.connections.Enter(&g.connections, wireOf(ctx).connection)
 		if !ok {
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
-				"the token has used its share of the %d connections; use HTTP/2", g.connections.Limit)))
+				"the token has used its share of the %d connections, or of the gateway's memory; use HTTP/2",
+				g.connections.Limit)))
 		}
 		defer leave()
 		defer rpcserver.Hold(ctx)()
@@ -248,7 +250,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return t.ended()
 		case body.Refused.Load():
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
-				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
+				"the token has used its share of the %d bytes of messages that are on their way in, "+
+					"or of the gateway's memory", maxUploadBytes)))
 		case body.Stalled.Load():
 			return cause.Error(cause.Unavailable(rpcserver.ErrStalled.Error()))
 		case isRPC && !rpcErr.IsRemote() &&

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	s.total.Store(-1)
 	s.waits = g.waiters.Stream(g.name, &g.awaited, grantOf(ctx).waitsFor(onStreams), s.box.Signal)
 	defer s.waits.Close()
+	defer cutIfHeldBack(ctx)()
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.receive(running) })
 	group.Go(func() error {
@@ -66,7 +68,6 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 
 func (s *callStream) receive(ctx context.Context) error {
 	t := grantOf(ctx)
-	var entries []submit.Entry
 	var app habit
 	for position := uint64(0); ; {
 		req, err := s.stream.Receive()
@@ -88,10 +89,7 @@ func (s *callStream) receive(ctx context.Context) error {
 			return err
 		}
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
-			entries = appendSends(entries[:0], t, calls...)
-			s.vet(ctx, entries, documents.OfStream(s.opened))
-			s.submitter.Add(s.box, position, entries)
-			clear(entries)
+			s.submit(ctx, position, calls)
 			position += uint64(len(calls))
 		}
 		for s.box.Size() > maxUnsentAnswers {
@@ -102,6 +100,18 @@ func (s *callStream) receive(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// spareEntries are shared, so that a stream which was busy once keeps none.
+var spareEntries = sync.Pool{New: func() any { return new([]submit.Entry) }}
+
+func (s *callStream) submit(ctx context.Context, position uint64, calls []*ferryv1.Call) {
+	entries := spareEntries.Get().(*[]submit.Entry)
+	defer spareEntries.Put(entries)
+	*entries = appendSends((*entries)[:0], grantOf(ctx), calls...)
+	s.vet(ctx, *entries, documents.OfStream(s.opened))
+	s.submitter.Add(s.box, position, *entries)
+	clear(*entries)
 }
 
 // beginWaits takes a request whose first call has the given position.

@@ -10,6 +10,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
 // Two bytes of a request can become a thousand. So a token's large messages wait for their turn as they came, where the
@@ -23,6 +24,8 @@ const (
 	// An item of a read's request stays as keptItemBytes, and a call as answerBytes until it is answered.
 	keptItemBytes, answerBytes = 64, 256
 )
+
+var decodingBytes = int64(memlimit.Part(decodingParts, maxDecodingBytes))
 
 // A receivingStream charges a request for the messages that it receives.
 type receivingStream struct {
@@ -71,7 +74,7 @@ func (s *receivingStream) replace(end *func(), next func()) {
 // awaitTurn has a stream wait for as long as it takes, which holds its app back.
 func (s *receivingStream) awaitTurn(bytes, items int) error {
 	s.bytes, s.items = bytes, items
-	weight := int64(min(decodedCopies*bytes+decodedItemBytes*items, maxDecodingBytes))
+	weight := min(int64(decodedCopies*bytes+decodedItemBytes*items), decodingBytes)
 	if weight <= decodedCopies*smallBytes {
 		return nil
 	}

@@ -32,6 +32,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/memlimit"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -128,7 +129,8 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	if cfg.Explain != nil {
 		g.explain = cfg.Explain
 	}
-	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(g.fetchEach, replayBytes)
+	g.feed = feed.New(g.limits.Interval, g.quietWait())
+	g.replay = feed.NewReplay(g.fetchEach, memlimit.Part(replayParts, replayBytes))
 	g.logs = feed.NewReplay(g.fetchEach, 0)
 	g.verdicts.Follow = g.followReceipts
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
@@ -136,9 +138,14 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		Network: g.network, Ledger: g.name, Store: cfg.Documents, Nodes: cfg.Nodes, Key: cfg.Key, Logger: log,
 		Metrics: cfg.Metrics,
 	})
-	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
-	g.awaited.Limit, g.memory.Limit = maxAwaitedBytes, maxHeldBytes
-	g.connections.Limit = int64(rpcserver.MostConnections())
+	g.requests = quota.Allowance{Limit: maxOpenRequests, UnitBytes: requestBytes, Least: leastRequests}
+	g.waits = quota.Allowance{Limit: maxOpenWaits, UnitBytes: requestBytes, Least: leastWaits}
+	g.uploads = quota.Allowance{Limit: maxUploadBytes, UnitBytes: uploadCopies, Least: leastUploadBytes}
+	g.awaited = quota.Allowance{Limit: maxAwaitedBytes, UnitBytes: 1, Least: content.ResponseBytes}
+	g.connections = quota.Allowance{
+		Limit: int64(rpcserver.MostConnections()), UnitBytes: connectionBytes, Least: leastRequests,
+	}
+	g.memory.Limit = maxHeldBytes
 	g.fetches, g.inboxReads = make(chan struct{}, maxFetches), make(chan struct{}, maxInboxReads)
 	return g
 }
@@ -163,6 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer client.Close()
 
 	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
+	cfg.Limits.Bytes = memlimit.Part(submittedParts, cfg.Limits.Bytes)
 	g := newGateway(cfg, client, log)
 	g.witness, server.Trouble = cfg.Witness, g.documents.Trouble
 	g.ready = func(ready bool) {

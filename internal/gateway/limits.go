@@ -8,6 +8,16 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
+// A gateway that is given a limit on its memory holds tokens to what is spare of that too.
+const (
+	// These are about what a request and a connection take. An upload's buffer doubles as it fills.
+	requestBytes, connectionBytes, uploadCopies = 48 << 10, 64 << 10, 3
+	// A token may have these when nothing is spare. The waits are for each peer.
+	leastRequests, leastWaits, leastUploadBytes = 16, 4, front.MaxRequestBytes + smallBytes
+	// These bounds are at most one part in so many of the limit.
+	submittedParts, replayParts, decodingParts = 8, 16, 16
+)
+
 // Package submit has the limits on operations that wait for their block.
 const (
 	// maxOpenRequests bounds the requests and streams in progress, and maxUploadBytes the messages that have

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/quota"
+	"tidewater.example/ferry/internal/transport/memlimit"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -145,4 +146,15 @@ func inRoom(ctx context.Context, work func() error) error {
 // holdFor is a feed.HoldFunc.
 func holdFor(ctx context.Context, thing any, bytes int) (release func(), _ error) {
 	return hold(holderOf(ctx), thing, bytes)
+}
+
+// cutIfHeldBack resets a stream of calls, until stop, if it is held back while no memory is spare. No account knows what
+// has arrived for it meanwhile. Its app sends the calls again.
+func cutIfHeldBack(ctx context.Context) (stop func()) {
+	body, holder := quota.UploadOf(ctx), holderOf(ctx)
+	return memlimit.WhenShort(func() {
+		if body.IsHeldBack() {
+			holder.Cut()
+		}
+	})
 }

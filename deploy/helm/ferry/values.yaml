@@ -59,7 +59,7 @@ gateway:
   args: []
   volumes: []
   volumeMounts: []
-  resources: { requests: { cpu: 500m, memory: 512Mi } }
+  resources: { requests: { cpu: 500m, memory: 1Gi } }
   nodeSelector: {}
   tolerations: []
   state: { size: 1Gi, storageClassName: "" }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// each need their own copy of the blocks that they missed.
 	returnFactor = 16
 	returnWait   = time.Minute
+	// It keeps no more than one part in keptParts of the process's memory.
+	keptParts = 8
 )
 
 // Feed holds the latest finalized blocks, which all streams share and each reads at its own pace.
@@ -177,7 +180,8 @@ func (f *Feed) Publish(block *ledgerv1.Block) {
 		ageMs := block.TimeUnixMs - f.blocks[0].TimeUnixMs
 		return factor == 1 && f.bytes > smallBytes && ageMs > longestKept.Milliseconds()
 	}
-	for len(f.blocks) > factor*keptBlocks || len(f.blocks) > 2 && (f.bytes > factor*keptBytes || stale()) {
+	mostBytes := memlimit.Part(keptParts, factor*keptBytes)
+	for len(f.blocks) > factor*keptBlocks || len(f.blocks) > 2 && (f.bytes > mostBytes || stale()) {
 		f.bytes -= blockBytes(f.blocks[0])
 		f.blocks[0] = nil
 		f.blocks = f.blocks[1:]

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
 const (
@@ -16,6 +18,7 @@ const (
 //
 // A request may take more of it, of any size, while its token's other requests hold less than is still free, and those
 // on its connection less than half of that. So no token keeps another out, and no paused copy of an app its siblings.
+// No more is free than the process has spare.
 type Memory struct {
 	Limit int
 
@@ -134,7 +137,7 @@ func (h *Holder) add(thing any, bytes, holders int) {
 // connection, or an app on a slow link would only ever ask for the same ones again.
 func (h *Holder) findRoom() bool {
 	own := int(h.bytes.Load())
-	free, onConnection := max(h.Memory.Limit-h.Memory.used+own, 0), 0
+	free, onConnection := int(min(int64(max(h.Memory.Limit-h.Memory.used+own, 0)), memlimit.Spare())), 0
 	if connection := h.Token.byConnection[h.Connection]; connection != nil {
 		onConnection = connection.bytes
 	}

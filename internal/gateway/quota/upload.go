@@ -27,6 +27,8 @@ type Upload struct {
 	charged int64
 	// Refused says that it failed for want of room, and Stalled that its client stopped in a message.
 	Refused, Stalled atomic.Bool
+	// level is set during each Read and after the last, and moved by each.
+	level, moved atomic.Bool
 }
 
 type uploadKey struct{}
@@ -42,7 +44,10 @@ func WithUploads(all *Allowance, next http.Handler) http.Handler {
 }
 
 func (u *Upload) Read(into []byte) (int, error) {
+	u.level.Store(true)
 	n, err := u.ReadCloser.Read(into)
+	u.moved.Store(true)
+	u.level.Store(err != nil)
 	if errors.Is(err, rpcserver.ErrStalled) {
 		u.Stalled.Store(true)
 	}
@@ -56,6 +61,10 @@ func (u *Upload) Read(into []byte) (int, error) {
 	}
 	return n, err
 }
+
+// IsHeldBack reports whether the body has been left unread since this was last asked. Its connection then keeps what
+// arrives, up to the stream's window.
+func (u *Upload) IsHeldBack() bool { return !u.level.Load() && !u.moved.Swap(false) }
 
 // UploadOf returns the body of a request that came through WithUploads.
 func UploadOf(ctx context.Context) *Upload { return ctx.Value(uploadKey{}).(*Upload) }

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/storage/blob"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
 func runGateway(ctx context.Context, p *process) error {
@@ -28,6 +29,7 @@ func runGateway(ctx context.Context, p *process) error {
 		return hint.Next(err, "add some as docs/operate/cosmos.md describes, and then start this again")
 	}
 	headroom.Limit()
+	memlimit.Keep()
 	defer threads.Fit()()
 	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
 		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)

@@ -11,14 +11,17 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
-// maxIdle bounds the memory of connections that do nothing.
-const maxIdle = 8192
+// maxIdle bounds the memory of connections that do nothing. At idleBytes each, they also have no more than one part in
+// idleParts of the process's.
+const maxIdle, idleBytes, idleParts = 8192, 64 << 10, 8
 
 // Limit returns a listener that keeps at most so many of a listener's connections, each a *Conn.
 func Limit(tcp net.Listener, connections int) net.Listener {
-	return LimitIdle(tcp, connections, maxIdle)
+	return LimitIdle(tcp, connections, memlimit.Part(idleParts, maxIdle*idleBytes)/idleBytes)
 }
 
 // LimitIdle is Limit with another bound on those that are idle.

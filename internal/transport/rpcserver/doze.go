@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/transport/listen"
+	"tidewater.example/ferry/internal/transport/memlimit"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -58,6 +59,8 @@ type dozingConn struct {
 	slot *listen.Conn
 	// wakeAt sets how many bytes must wait before the reader is woken.
 	wakeAt func(bytes int)
+	// brake is the reader's.
+	brake memlimit.Brake
 
 	mu     sync.Mutex
 	dozing bool
@@ -141,6 +144,7 @@ func (c *dozingConn) dozed(bytes int) (dozing bool, total int) {
 
 func (c *dozingConn) Read(into []byte) (int, error) {
 	count, err := c.Conn.Read(into)
+	c.brake.Pass(count)
 	if dozing, total := c.dozed(count); dozing && total >= mostDozedBytes {
 		c.rouse(0)
 	}

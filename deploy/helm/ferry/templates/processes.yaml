@@ -7,6 +7,14 @@
 {{- $signs := and $isNode (or $signer.image $signer.module $signer.token $signer.pinSecret) }}
 {{- $socket := "/run/ferry-signer/socket" }}
 {{- $env := $signs | empty | ternary list (list (dict "name" "FERRY_VALIDATOR_SIGNER" "value" $socket)) }}
+{{- /* A gateway keeps its tokens within this. */}}
+{{- $memory := list }}
+{{- range $kind := list "requests" "limits" }}
+{{- if and (eq $p.role "gateway") (dig $kind "memory" "" ($settings.resources | default dict)) }}
+{{- $from := dict "resourceFieldRef" (dict "resource" (printf "%s.memory" $kind)) }}
+{{- $memory = list (dict "name" "GOMEMLIMIT" "valueFrom" $from) }}
+{{- end }}
+{{- end }}
 {{- $keys := printf "/etc/ferry/keys/processes/%s" $p.name }}
 {{- $role := printf "%s\napp.kubernetes.io/component: %s" (include "ferry.release" $) $p.role }}
 ---
@@ -91,7 +99,7 @@ spec:
             {{- range $settings.args }}
             - {{ . | quote }}
             {{- end }}
-          env: {{ concat $proxy $env $settings.env | toJson }}
+          env: {{ concat $proxy $env $memory $settings.env | toJson }}
           envFrom: {{ toJson $settings.envFrom }}
           ports:
             - { name: metrics, containerPort: 9400 }
