@@ -62,6 +62,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.
+- [waiting-unsaved](waiting-unsaved.md): a call that would not end in time waits at its gateway, and four designs of admission in one model.
 - [floods-check](floods-check.md): an independent check of credit and pulling links, and why no peer is held to the inboxes' allowance.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
@@ -138,6 +139,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
+- [shards](shards.md): a large block as erasure-coded shards without its transactions, and what too few of them prove.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
@@ -162,6 +164,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [far-links](far-links.md): side connections, windows that follow the link, and sealing only what it moves.
 - [cold-sides](cold-sides.md): why a far flood began at 3 MB/s, and how side connections get their buffers.
 - [easing](easing.md): which ledgers leave longer gaps when cores are short, and how soon.
+- [staying-level](staying-level.md): a slow validator that stayed behind, and the calls that waited for it.
 - [rejoining](rejoining.md): why a restarted validator took up to a minute to vote.
 - [far-silence](far-silence.md): how soon a relay leaves a node that hangs across an ocean.
 - [bound-fence](bound-fence.md): why no file moves a ledger's bucket, and no block does either.

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -124,7 +125,9 @@ func (n *node) seatOffSite(root route.TrustRoot) (offsite.Seat, bool) {
 func (n *node) keepDecided(before *ledgerv1.Block, block *unattested, run *executed) {
 	if seat, seated := n.seatOffSite(block.root); seated {
 		noted := offsite.Block{Record: n.disk.store.owed, Writes: run.draft.Writes()}
-		n.keepOffSite(seat, block, noted)
+		if !block.withheld || block.attestation == nil { // Otherwise a quorum has its copies there.
+			n.keepOffSite(seat, block, noted)
+		}
 		if before != nil && !rotates(before) {
 			n.offSite.keeper.Decided(seat, before, noted)
 		}
@@ -196,7 +199,8 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fence.IsFenced()
+	noted.Decided, noted.Transactions = n.encodeDecided(block.height())
+	noted.Fenced, noted.Sharded = n.chain.fence.IsFenced(), n.chain.rules >= registry.GuardedRules
 	noted.IsDecided = n.isDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {

@@ -8,11 +8,14 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -40,6 +43,8 @@ type Rebuilt struct {
 	Current bool
 	// Doubt, if set, says why the ledger may have attested later blocks.
 	Doubt error
+	// Abandoned is zero, or the block after the last or after the one at which the Reader joins a generation.
+	Abandoned Abandoned
 	// commitment is the last block's, and root attests the next.
 	commitment route.Hash
 	root       route.TrustRoot
@@ -63,22 +68,35 @@ type rebuilding struct {
 	proved *catchup.Ancestry
 	// unproved is set if a validator has signed the next block, and nothing proves it.
 	unproved error
+	// hasNextHead says that a seat has begun a shard of that block, which is then unproved or abandoned.
+	hasNextHead bool
 }
 
 // Signed reports whether the machine knows by itself that a block is the ledger's, as from a watermark. One validator's
 // copy is then enough.
 type Signed func(height uint64, commitment route.Hash) bool
 
-// Rebuild makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
-func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure error) {
-	if err := r.chooseLineage(); err != nil {
+// RebuildThen makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
+// It lends the store before it closes that, since to open it again would read those blocks again.
+func (r *Reader) RebuildThen(path string, signed Signed, then func(Rebuilt, *store.Store) error) (Rebuilt, error) {
+	done, blocks, err := r.rebuildOpen(path, signed)
+	if err != nil {
 		return done, err
+	}
+	err = then(done, blocks)
+	return done, errors.Join(err, blocks.Close())
+}
+
+// rebuildOpen leaves the store open, unless it fails.
+func (r *Reader) rebuildOpen(path string, signed Signed) (done Rebuilt, blocks *store.Store, failure error) {
+	if err := r.chooseLineage(); err != nil {
+		return done, nil, err
 	}
 	var untraced error
 	for _, f := range r.lineage {
 		manifests, err := r.listing(f.name("c"))
 		if err != nil {
-			return done, err
+			return done, nil, err
 		}
 		for _, height := range slices.Backward(slices.Sorted(maps.Keys(manifests))) {
 			if f != r.lineage[0] && height > r.lineage[0].generation.Height {
@@ -88,22 +106,22 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 			}
 			c, root, err := r.provedCheckpoint(f, height, manifests[height], &untraced)
 			if err == nil {
-				done, err = r.rebuildFrom(path, c, root, signed)
+				done, blocks, err = r.rebuildFrom(path, c, root, signed)
 			}
 			if !archive.IsLoss(err) {
-				return done.after(failure), err
+				return done.after(failure), blocks, err
 			} else if c != nil || failure == nil {
 				failure = err
 			}
 		}
 	}
-	done, err := r.rebuildFrom(path, nil, r.roots[0], signed)
+	done, blocks, err := r.rebuildFrom(path, nil, r.roots[0], signed)
 	if archive.IsLoss(err) && r.owners.isShared() && len(r.owners.marks) == 0 {
 		err = fmt.Errorf("its marks are another ledger's, and were written with another key: %w", cmp.Or(failure, err))
 	} else if archive.IsLoss(err) {
 		err = cmp.Or(failure, err)
 	}
-	return done.after(failure), err
+	return done.after(failure), blocks, err
 }
 
 // Confirms reports whether the site ends with the very block to which an earlier Reader has rebuilt without a doubt,
@@ -145,21 +163,31 @@ func (r Rebuilt) after(failure error) Rebuilt {
 }
 
 // rebuildFrom starts before the first block if it has no checkpoint.
-func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, signed Signed) (_ Rebuilt, err error) {
+func (r *Reader) rebuildFrom(
+	path string, c *checkpoint, root route.TrustRoot, signed Signed,
+) (_ Rebuilt, _ *store.Store, err error) {
 	b, done := &rebuilding{Reader: r, root: root}, Rebuilt{Generation: r.lineage[0].generation}
 	if c != nil {
 		b.last, done.Checkpoint = c.record, c.record.GetHeight()
 	}
 	if err := b.proveStart(); err != nil {
-		return done, err
+		return done, nil, err
 	}
 	if err := os.RemoveAll(path); err != nil {
-		return Rebuilt{}, err
+		return Rebuilt{}, nil, err
 	}
-	if b.blocks, err = store.Open(path, store.Options{}); err != nil {
-		return Rebuilt{}, err
+	if b.blocks, err = store.Open(path, store.Options{FS: files.SyncedOnClose{FS: vfs.Default}}); err != nil {
+		return Rebuilt{}, nil, err
 	}
-	defer func() { err = errors.Join(err, b.blocks.Close()) }()
+	if done, err = b.fill(done, c, signed); err != nil {
+		return done, nil, errors.Join(err, b.blocks.Close())
+	}
+	return done, b.blocks, nil
+}
+
+// fill gives the empty store any checkpoint, and the blocks that follow.
+func (b *rebuilding) fill(done Rebuilt, c *checkpoint, signed Signed) (_ Rebuilt, err error) {
+	r := b.Reader
 	b.blocks.Share()
 	if c != nil {
 		if err := c.importInto(r.ctx, b.blocks); err != nil {
@@ -185,7 +213,12 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 		return done, cmp.Or(damage, fmt.Errorf("block %d is not in the archive: %w", done.Height+1, archive.ErrMissing))
 	}
 	if !b.isAtJoin() {
-		done.Doubt, err = b.doubt(damage)
+		if done.Abandoned, err = b.judgeShards(); err == nil {
+			done.Doubt, err = b.doubt(damage)
+		}
+	}
+	if err == nil && done.Abandoned.Height == 0 && !r.joined.IsZero() {
+		done.Abandoned, err = r.abandonedAtJoin()
 	}
 	return done, err
 }
@@ -226,8 +259,16 @@ func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error)
 			return false, nil
 		}
 	}
+	var unjoined error
 	for c := range b.copies(height, damage) {
 		if f := b.lineage[0]; c.commitment != commitment || f.generation.Check(f.Network, f.Ledger, c.record) != nil {
+			continue
+		}
+		c, err := c.whole()
+		if isSilence(err) {
+			return false, err
+		} else if err != nil {
+			unjoined, b.hasNextHead = err, true
 			continue
 		}
 		record := catchup.Alias(c.record)
@@ -244,7 +285,10 @@ func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error)
 		}
 		*damage = fmt.Errorf("the archive's object %s: %w, so %w", c.name, err, archive.ErrDamaged)
 	}
-	*damage = cmp.Or(*damage, fmt.Errorf("block %d was attested, and of its copy %w", height, archive.ErrMissing))
+	if attestation != nil || unjoined == nil { // Otherwise it is for judgeShards.
+		*damage = cmp.Or(*damage, unjoined,
+			fmt.Errorf("block %d was attested, and of its copy %w", height, archive.ErrMissing))
+	}
 	return false, nil
 }
 
@@ -265,7 +309,7 @@ func (b *rebuilding) vouchedLast(height uint64, signed Signed, damage *error) (_
 		}
 	}
 	for c := range b.copies(height, damage) {
-		if signers[c.commitment] == nil {
+		if signers[c.commitment] == nil || c.layout != nil {
 			continue
 		}
 		err := b.rerun(c)
@@ -301,6 +345,9 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	end, err := b.walk(b.lineage[0]).end(height)
 	if err != nil {
 		return nil, err
+	}
+	if b.hasNextHead && end.last.Height == height+1 && end.attested.Height <= height {
+		end.last.Height = height // Heads prove that the block was run, and not that it was copied.
 	}
 	if damage == nil && end.last.Height > height {
 		damage = fmt.Errorf("it has objects of block %d, and too few copies of block %d", end.last.Height, height+1)

@@ -71,6 +71,7 @@ func (s *Submitter) sign() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.queue.aim(time.Now())
+	s.turnLines(now.signed)
 	s.queue.window.ran(s.session.first, now.signed, s.queue.isBacklogged())
 	taken := s.queue.take(now, s.spare)
 	batchOps := s.batchOps
@@ -92,7 +93,7 @@ func (s *Submitter) sign() int {
 			s.session.progress, s.session.missed = time.Now(), 0
 		}
 		s.session.open = append(s.session.open, batch{raw, tickets[:count], now})
-		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), now})
+		s.queue.window.add(signedBatch{line{tickets: tickets[:count]}.weight(), len(raw), now}, count)
 		s.metrics.batches.Inc()
 		ops, tickets = ops[count:], tickets[count:]
 	}
@@ -178,6 +179,7 @@ func (s *Submitter) hear(res *ledgerv1.SubmitResponse, sent time.Time) (done, ad
 	s.roundTrip = max(now.Sub(sent), s.roundTrip-s.roundTrip/8)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.queue.window.follow(res.Room)
 	s.queue.window.ran(res.WaitingSequence, now, s.queue.isBacklogged())
 	s.queue.learnPlan(sent, now, res.CutsInUs)
 	if res.Admission == ledgerv1.Admission_ADMISSION_INVALID {
@@ -186,7 +188,6 @@ func (s *Submitter) hear(res *ledgerv1.SubmitResponse, sent time.Time) (done, ad
 	}
 	if res.NextSequence < s.session.next {
 		s.metrics.rewinds.Inc()
-		s.admission.ledger.lost = now
 	}
 	done, advanced = res.NextSequence >= s.session.end(), res.NextSequence > s.session.next
 	s.session.next = res.NextSequence

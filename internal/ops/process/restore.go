@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -174,17 +176,23 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	done.Height = tip.Height
 	var remembered error
 	var nodes []comet.Stopped
+	retracted := map[*process]*watermark.File{}
 	for _, p := range local {
 		signed, err := openWatermark(p)
 		if err != nil {
 			return nil, err
 		}
 		defer signed.Close()
-		if err := checkNotPast(p, signed.Mark().Height, tip, slices.Contains(takers, p)); err != nil {
+		mark, givenUp := signed.Mark(), end.givenUp
+		gates := &offsite.Openings{Disk: vfs.Default, Dir: p.Layout.NodeState(p.Name)}
+		if end.abandoned.Excuses(gates, mark.Height, mark.Digest) {
+			mark, givenUp, retracted[p] = signed.Previous(), mark.Height, signed
+		}
+		if err := checkNotPast(p, mark.Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
-		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, end.givenUp))
-		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
+		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip, givenUp))
+		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: mark})
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
@@ -226,7 +234,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 	}
 	if !r.rebuilt.kept {
-		if err := completeHistory(ctx, reader, takers); err != nil {
+		if err := completeHistory(ctx, reader, takers, end.archived); err != nil {
 			return nil, err
 		}
 	}
@@ -238,6 +246,11 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	}
 	if err := forgetTraced(local, end.givenUp); err != nil {
 		return nil, err
+	}
+	for p, signed := range retracted {
+		if err := retract(p, signed); err != nil {
+			return nil, fmt.Errorf("take a block that was never attested out of the watermark of %s: %w", p.Name, err)
+		}
 	}
 	// The source may be a node's own data, whose last block must be run in the generation that decided it.
 	for _, node := range nodes {
@@ -273,7 +286,9 @@ type staged struct {
 	doubt    error
 	// givenUp is zero, or the next block if the archive shows that it was begun and the operator accepts its loss.
 	givenUp uint64
-	release func()
+	// abandoned is zero in a rehearsal, which stops no validator.
+	abandoned offsite.Abandoned
+	release   func()
 }
 
 func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, err error) {
@@ -303,7 +318,10 @@ func (r *restoring) readSource(ctx context.Context, reader *process) (s staged, 
 	if r.rebuilt, err = rebuild(ctx, reader, cfg.DataDir, signed, source, r.rebuilt); err == nil && !r.rebuilt.kept {
 		r.end, err = comet.EndOf(cfg)
 	}
-	if s.End, s.doubt = r.end, r.rebuilt.Doubt; source.AcceptLoss && r.rebuilt.IsNextUnproved() {
+	if s.End, s.doubt = r.end, r.rebuilt.Doubt; !reader.isRehearsal() {
+		s.abandoned = r.rebuilt.Abandoned
+	}
+	if source.AcceptLoss && (r.rebuilt.IsNextUnproved() || s.abandoned.Height == s.Height+1) {
 		s.givenUp = s.Height + 1
 	}
 	return s, err
@@ -342,15 +360,18 @@ func readCopy(p *process, from string) (end comet.End, release func(), err error
 
 // giveCopies installs the copy that the first of the nodes has staged, on each of them.
 func giveCopies(takers []*process, done *Restored) error {
+	var staging sync.WaitGroup
+	unstaged := make([]error, len(takers))
+	for i := 1; i < len(takers); i++ {
+		from := filepath.Join(takers[0].Layout.NodeData(takers[0].Name), incomingDir)
+		staging.Go(func() { unstaged[i] = stage(takers[i].Layout.NodeData(takers[i].Name), from) })
+	}
+	staging.Wait()
 	for i, p := range slices.Backward(takers) {
-		dir := p.Layout.NodeData(p.Name)
 		var replaced string
-		var err error
-		if i > 0 {
-			err = stage(dir, filepath.Join(p.Layout.NodeData(takers[0].Name), incomingDir))
-		}
+		err := unstaged[i]
 		if err == nil {
-			replaced, err = install(dir)
+			replaced, err = install(p.Layout.NodeData(p.Name))
 		}
 		if err != nil {
 			return hint.Next(fmt.Errorf("copy the data to %s: %w", p.Name, err), "remove the cause, and run this again")
