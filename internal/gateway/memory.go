@@ -148,8 +148,8 @@ func holdFor(ctx context.Context, thing any, bytes int) (release func(), _ error
 	return hold(holderOf(ctx), thing, bytes)
 }
 
-// cutIfHeldBack resets a stream of calls, until stop, if it is held back while no memory is spare. No account knows what
-// has arrived for it meanwhile. Its app sends the calls again.
+// cutIfHeldBack resets a stream of calls, until stop, if it is held back while no memory is spare. No account knows
+// what has arrived for it meanwhile. Its app sends the calls again.
 func cutIfHeldBack(ctx context.Context) (stop func()) {
 	body, holder := quota.UploadOf(ctx), holderOf(ctx)
 	return memlimit.WhenShort(func() {
