@@ -920,6 +920,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
 - [upload-outlasts-its-token](upload-outlasts-its-token.md): An upload went on after its token was removed.
+- [uploads-from-many-addresses-are-all-cut](uploads-from-many-addresses-are-all-cut.md): Uploads from many addresses were all cut at a narrow link.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.

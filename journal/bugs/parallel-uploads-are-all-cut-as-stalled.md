@@ -17,4 +17,4 @@ The tester's case now saves all 200 in 34 s with no failed attempt, and sends 41
 
 **Cost:** a lock of the address before and after each read of a body, and a map entry while it has a request. We did not measure it.
 
-**Left:** many addresses behind one narrow link at the gateway's end are still judged apart. The Go client sends its calls in order on one stream, and doubles its patience, so we left it alone.
+**Left:** many addresses behind one narrow link at the gateway's end were still judged apart, until [later](uploads-from-many-addresses-are-all-cut.md). The Go client sends its calls in order on one stream, and doubles its patience, so we left it alone.

@@ -43,11 +43,11 @@ type timedBody struct {
 	waiting, stalled bool
 	// began is the link's clock at the start of the present Read.
 	began linkTime
-	// envelope, received and waited are those of the present message, and before is what the link had carried by its
-	// start.
-	envelope         [envelopeBytes]byte
-	received, before int64
-	waited           linkTime
+	// envelope, received and waited are those of the present message, whose bytes count for carried. before is what the
+	// link had carried by its start.
+	envelope                  [envelopeBytes]byte
+	received, carried, before int64
+	waited                    linkTime
 }
 
 // newTimedBody calls interrupt, from another goroutine, to fail a Read of body.
@@ -83,7 +83,7 @@ func (b *timedBody) beginRead() {
 	}
 	if b.waiting = !b.streaming || b.received > 0; b.waiting {
 		b.began = b.link.now()
-		b.link.waiting++
+		b.link.await(1)
 		b.alarm.Reset(b.left(b.began))
 	}
 }
@@ -92,18 +92,18 @@ func (b *timedBody) endRead(data []byte) (stalled bool) {
 	l := b.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := l.now()
+	now, weight := l.now(), max(1, l.awaited.Load())
 	if b.waiting {
 		b.alarm.Stop()
 		b.waiting, b.waited = false, b.waitedBy(now)
-		l.waiting--
+		l.await(-1)
 	} else {
 		b.before = l.carried
 	}
 	if len(data) > 0 {
-		l.carried, l.heard = l.carried+int64(len(data)), now.whole
+		l.carried, l.heard = l.carried+weight*int64(len(data)), now.whole
 	}
-	b.count(data)
+	b.count(data, weight)
 	return b.stalled
 }
 
@@ -130,16 +130,17 @@ func (b *timedBody) waitedBy(now linkTime) linkTime {
 func (b *timedBody) left(now linkTime) time.Duration {
 	l, waited := b.link, b.waitedBy(now)
 	ofLink := timeLeft(now.whole-max(b.began.whole, l.heard), waited.whole, l.carried-b.before)
-	ofShare := timeLeft(now.share-b.began.share, waited.share, b.received)
+	ofShare := timeLeft(now.share-b.began.share, waited.share, b.carried)
 	return min(ofLink, ofShare*time.Duration(l.waiting), longestPause-(now.whole-b.began.whole))
 }
 
 func timeLeft(paused, waited time.Duration, bytes int64) time.Duration {
-	return stallWait - max(paused, waited-time.Duration(bytes)*(time.Second/slowestBytes))
+	return stallWait - max(paused, waited-time.Duration(min(bytes, 1<<40))*(time.Second/slowestBytes))
 }
 
 // count notes what has come, and starts afresh at the end of each message of a stream.
-func (b *timedBody) count(data []byte) {
+func (b *timedBody) count(data []byte, weight int64) {
+	b.carried += weight * int64(len(data))
 	if !b.streaming {
 		b.received += int64(len(data))
 		return
@@ -153,7 +154,8 @@ func (b *timedBody) count(data []byte) {
 		}
 		data, b.received = data[taken:], b.received+taken
 		if b.received >= envelopeBytes && b.received == b.length() {
-			b.received, b.waited, b.before = 0, linkTime{}, b.link.carried-int64(len(data))
+			b.received, b.waited, b.carried = 0, linkTime{}, weight*int64(len(data))
+			b.before = b.link.carried - b.carried
 		}
 	}
 }

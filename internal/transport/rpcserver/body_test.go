@@ -3,6 +3,7 @@ package rpcserver
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,7 +49,8 @@ func TestOnlyAMessageThatHasBegunMustKeepComing(t *testing.T) {
 					_, _ = to.Write(p.data)
 				}
 			}()
-			_, err := io.ReadAll(newTimedBody(from, test.streaming, newLink(""), func() { from.Close() }))
+			alone := newLink("", new(atomic.Int64))
+			_, err := io.ReadAll(newTimedBody(from, test.streaming, alone, func() { from.Close() }))
 			if errors.Is(err, ErrStalled) != test.stalls || err != nil && !test.stalls {
 				t.Errorf("%s: %v", name, err)
 			}

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // breakable is a writer whose read deadline breaks the request's body, as a server's does.
@@ -91,24 +89,28 @@ func TestUploadsThatShareALinkAreJudgedByTheirShares(t *testing.T) {
 }
 
 func TestUploadsFromManyAddressesShareTheServersLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const hosts = 200
-		server := uploadServer()
-		var all sync.WaitGroup
-		var cuts atomic.Int32
-		for host := range hosts {
-			all.Go(func() {
-				upload := uploads{host: fmt.Sprint("h", host), pieces: 34, bytes: 6000, pause: time.Second}
-				if cut, _ := upload.send(server, 1); cut {
-					cuts.Add(1)
-				}
-			})
-		}
-		all.Wait()
-		var wrong error
-		if cuts.Load() > 0 {
-			wrong = fmt.Errorf("%d of %d uploads were cut while they moved", cuts.Load(), hosts)
-		}
-		openbug.Shows(t, "Uploads from many addresses can all be cut at a gateway's narrow link", wrong)
-	})
+	const hosts = 200
+	for name, upload := range map[string]uploads{
+		"each has under the slowest rate": {pieces: 34, bytes: 6000, pause: time.Second},
+		"all drip":                        {pieces: 100, bytes: 1, pause: time.Second, cutBy: stallWait + time.Second},
+		"all stop":                        {pieces: 1, bytes: 1, pause: time.Hour, cutBy: stallWait},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := uploadServer()
+			var all sync.WaitGroup
+			var wrong atomic.Int32
+			for host := range hosts {
+				u := upload
+				u.host = fmt.Sprint("h", host)
+				all.Go(func() {
+					if cut, took := u.send(server, 1); cut != (u.cutBy > 0) || cut && took > u.cutBy {
+						wrong.Add(1)
+					}
+				})
+			}
+			if all.Wait(); wrong.Load() > 0 {
+				t.Errorf("%s: %d of %d uploads were misjudged", name, wrong.Load(), hosts)
+			}
+		})
+	}
 }
