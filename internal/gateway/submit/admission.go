@@ -299,15 +299,20 @@ func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) e
 		waiting := f.last.waiting
 		f.judge(&f.meter, load{f.open, waiting, f.open - waiting, waiting > 0, ledgerBurst}, now, a.limits)
 	}
+	var granting []*peerFlow
 	for notice, err := range event.Notices(block.Notices) {
 		if err != nil {
 			return fmt.Errorf("notices of block %d: %w", block.Height, err)
 		}
 		if peer, granted, ok := notice.Grant(); ok {
-			entryOf(a.peers, peer).grant = granted
+			p := entryOf(a.peers, peer)
+			p.grant, granting = granted, append(granting, p)
 		} else if notice.Kind == event.Backlog {
 			entryOf(a.peers, notice.Peer).hear(notice.Queue, now, a.limits)
 		}
+	}
+	for _, p := range granting {
+		p.discount(now)
 	}
 	return nil
 }

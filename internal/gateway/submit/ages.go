@@ -47,6 +47,13 @@ func (a *ages) leave(open int, now time.Time) {
 	}
 }
 
+// restart takes the open calls to have come now.
+func (a *ages) restart(open int, now time.Time) {
+	if a.marks = nil; open > 0 {
+		a.marks = []mark{{a.entered - open + 1, now}}
+	}
+}
+
 // age is that of the oldest open call.
 func (a *ages) age(now time.Time) time.Duration {
 	if len(a.marks) == 0 {

@@ -83,6 +83,8 @@ const (
 	markGap, markParts = 50 * time.Millisecond, 32
 	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
 	tellingSteps = 256
+	// A block gives no notice of a flow that has fewer calls than this.
+	leastTold = 4
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
 	// A flow that is on time has room for so many calls, though nothing is known of it.

@@ -97,7 +97,24 @@ func TestACallWaitsInLineForItsTimeoutAtMostR8(t *testing.T) {
 	if m.run(10, 0); len(m.refused) > 0 {
 		t.Errorf("%v were refused within their timeout", m.refused)
 	}
-	if m.run(1, 0); m.refused["busy"] != 1000-fewCalls || m.refusal.GetRetryAfterMs() == 0 {
+	// One call a second at most has gone to ask the peer.
+	if m.run(1, 0); m.refused["busy"] < 1000-fewCalls-11 || m.refusal.GetRetryAfterMs() == 0 {
 		t.Errorf("%v were then refused, with %v", m.refused, m.refusal)
+	}
+}
+
+func TestAnOverloadedPeerHasOnlyItsOwnLinesShedP5(t *testing.T) {
+	m := newHurried(t)
+	m.peerRoom, m.timeout = capacity/10, 50*time.Second
+	m.run(10, capacity/20)
+	// The longest line is for a peer that is only silent.
+	m.offer("patient", "port", 20*capacity)
+	for range 30 {
+		if m.run(1, capacity); m.refusal != nil && strings.Contains(m.refusal.Message, "limit is 0") {
+			t.Fatal(m.refusal)
+		}
+	}
+	if m.refused["busy"] == 0 || m.refused["patient"] > 0 || m.peers["bank"].inLine > capacity {
+		t.Errorf("%v were refused, and %d wait for the overloaded peer", m.refused, m.peers["bank"].inLine)
 	}
 }

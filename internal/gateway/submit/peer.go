@@ -23,7 +23,7 @@ type peerFlow struct {
 func (f *remoteFlow) begin(size int, now time.Time) {
 	if f != nil {
 		f.enter(1, now)
-		f.unsaved++
+		f.unsaved, f.begun = f.unsaved+1, now
 		f.callBytes += (float64(size) - f.callBytes) / float64(min(f.ages.entered, sizedCalls))
 	}
 }
@@ -81,6 +81,21 @@ func (p *peerFlow) tell(callee *remoteFlow, q event.Queue, now time.Time, limits
 	callee.grant, callee.trip = p.grant, max(callee.trip, p.trip)
 }
 
+// discount follows a word from the peer that has made no notice. So few calls are open, and the peer holds any others.
+func (p *peerFlow) discount(now time.Time) {
+	p.remoteFlow.discount(now)
+	for _, callee := range p.callees {
+		callee.discount(now)
+	}
+}
+
+func (f *remoteFlow) discount(now time.Time) {
+	if f.isUntold(now) && f.open >= f.unsaved+leastTold {
+		f.open, f.behind = f.unsaved+leastTold-1, false
+		f.ages.restart(f.open, now)
+	}
+}
+
 // countOutcomes takes a block's ended calls out of the flows that its notices, which were heard at the same time, have
 // left out. A block gives no notice of a flow with only a few calls, so nothing else tells of the last ones.
 // The outcomes also show a flow that is behind what timeouts other gateways' calls have.
@@ -89,11 +104,13 @@ func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
 		return nil
 	}
 	ended := map[*remoteFlow]int{}
-	end := func(at event.Place, timeout time.Duration) {
+	end := func(at event.Place, timeout time.Duration, saved time.Time) {
 		if peer := a.peers[at.Peer]; peer != nil {
 			for _, f := range [...]*remoteFlow{&peer.remoteFlow, peer.callees[at.Pair.To]} {
 				if f.isUntold(now) {
-					ended[f]++
+					if ended[f]++; saved.After(f.heard) {
+						f.discount(now)
+					}
 				}
 				if timeout > 0 {
 					f.noteTimeout(timeout, now)
@@ -106,15 +123,16 @@ func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}
 		timeout := time.Duration(outcome.TimeoutMs) * time.Millisecond
-		end(outcome.Place, timeout)
+		saved := now.Add(-time.Duration(outcome.AgeMs) * time.Millisecond)
+		end(outcome.Place, timeout, saved)
 		for leg := 1; outcome.Deal != nil && leg < len(outcome.Deal.Legs); leg++ {
-			end(outcome.Deal.Place(leg), timeout)
+			end(outcome.Deal.Place(leg), timeout, saved)
 		}
 	}
 	for f, calls := range ended {
 		f.open = max(f.unsaved, f.open-calls)
 		// A call may end with no word from the peer, so this is a reading only if too few are left to be a queue.
-		if f.open-f.unsaved <= leastLimit/2 {
+		if f.open-f.unsaved <= leastTold {
 			f.take(reading{passed: calls}, now, a.limits)
 		}
 	}

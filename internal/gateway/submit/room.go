@@ -16,8 +16,10 @@ type remoteFlow struct {
 	flow
 	// unsaved is the part of the open calls that no block has counted yet. inLine more wait for room.
 	unsaved, inLine int
-	// heard is when a block last told of it, named when the peer did, and full when it last had no room for a call.
-	heard, named, full time.Time
+	// heard is when a block last told of it, and named when the peer did.
+	heard, named time.Time
+	// begun is when it last took a call, and full when it last had no room for one.
+	begun, full time.Time
 	// stated is when a queue of some length was last stated.
 	stated time.Time
 	// grant is what the peer last said that it has room for, and callBytes the size of the flow's recent calls.
@@ -49,8 +51,15 @@ func (f *remoteFlow) hasRoom(call request, now time.Time) bool {
 		return true
 	}
 	late := f.ages.age(now) > max(answerPatience/2, f.trip*3/2)+call.atHome
+	// No block tells whether so few calls are late, or held.
+	if late && f.open < leastTold {
+		f.ages.restart(f.open, now)
+		late = false
+	}
 	f.behind = late || f.isQueued(now) || f.behind && (f.inLine > 0 || f.limit(now) > 0)
-	if f.open < f.room(call, now) {
+	// Without grants, only a call's outcome can show that a peer which seems silent is holding the others.
+	asks := f.grant.Calls == 0 && now.Sub(f.heard) > leastBlock && now.Sub(f.begun) > leastBlock
+	if asks || f.open < f.room(call, now) {
 		return true
 	}
 	f.full = now
