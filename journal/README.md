@@ -141,6 +141,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [shards](shards.md): a large block as erasure-coded shards without its transactions, and what too few of them prove.
+- [quick-restores](quick-restores.md): the syncs, copies and openings of a store that a restore did not need.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.

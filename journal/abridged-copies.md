@@ -33,3 +33,5 @@ The search is the log's, with more credit. A payload under about 400 bytes may b
 | All | 25.07 | 13.11 and 13.13 |
 
 The target was 13. Copies are within 3% of their floor, and the rest of them is attestations, keys and proofs.
+
+Under rules 8 this holds only for small blocks. A larger one is copied as [shards](shards.md), with no transactions.
