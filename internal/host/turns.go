@@ -5,6 +5,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/room"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -20,6 +21,8 @@ type turns struct {
 
 // Turned reports that a block has just been attested.
 func (h *Host) Turned(record *ledgerv1.Block) {
+	var behind float64
+	h.intake.with(func(pool *mempool.Pool) { behind = pool.Behind() })
 	t, now := &h.turns, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -30,6 +33,7 @@ func (h *Host) Turned(record *ledgerv1.Block) {
 		t.gauge.Learn(record.GetHeight(), h.interval(), work, turn)
 	}
 	t.ended = now
+	t.gauge.SetBehind(behind)
 }
 
 // FillBounded is Fill within the room of the block at a height.

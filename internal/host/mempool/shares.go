@@ -27,6 +27,16 @@ func (p *Pool) RoomFor(session txn.Session) int {
 	return max(p.room-others, p.room/leastRoomParts)
 }
 
+// Behind is the share of the busy routes that blocks have passed over. The first does not count, so it is zero beside a
+// lone burst.
+func (p *Pool) Behind() float64 {
+	busy := 0
+	for _, l := range p.lanes {
+		busy += min(1, l.taken+len(l.entries))
+	}
+	return float64(max(0, len(p.PassedOver())-1)) / float64(max(1, busy))
+}
+
 // Within bounds the plan's work, unless room is zero.
 func (plan *Plan) Within(room int) *Plan {
 	plan.room = room

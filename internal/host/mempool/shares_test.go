@@ -197,3 +197,22 @@ func TestASignerIsToldWhatOthersLeaveOfTheRoom_R9(t *testing.T) {
 		t.Errorf("the gateway is told of %d, and the other of %d", own, other)
 	}
 }
+
+func TestRoutesCountAsBehindOnlyBeyondALoneBurst(t *testing.T) {
+	peers := names("peer", 4)
+	l := newBounded(t, append(peers, "idle")...)
+	for bursts, want := range []float64{0, 0, 0.25, 0.5, 0.75} {
+		for _, peer := range peers[:bursts] {
+			l.bring(peer, 40, 30_000)
+		}
+		for range 2 {
+			for _, peer := range peers[bursts:] {
+				l.bring(peer, 1, 1000)
+			}
+			l.block("")
+		}
+		if l.Behind() != want {
+			t.Errorf("with %d bursts on 4 busy routes, %v are behind", bursts, l.Behind())
+		}
+	}
+}

@@ -2,7 +2,8 @@
 //
 // A block's turn, from its cut to its attestation, takes a fixed time and a time for each byte of work. The room is the
 // work that fills a turn of an interval and a quarter, or of three times the fixed time if that is longer. So a slow
-// bucket or a long link costs a busy ledger about a third of its time at most. See journal/bounded-blocks.md.
+// bucket or a long link costs a busy ledger about a third of its time at most. Short turns serve only the routes that
+// are not behind, so three becomes six as all of them fall behind. See journal/bounded-blocks.md.
 package room
 
 import (
@@ -13,24 +14,26 @@ import (
 const (
 	// leastTurn leaves a ledger with short blocks the time to take an ordinary rush in one.
 	leastTurn = 250 * time.Millisecond
-	// A full block's turn is at least so many times its fixed time.
-	turnTimes = 3
+	// A full block's turn is at least so many times its fixed time, and so many more if every route is behind.
+	turnTimes, behindTimes = 3, 3
 	// Least is the smallest room. A quarter of it still holds a relay's largest piece.
 	Least = 2 << 20
 
 	// firstRate is the bytes a second that a node assumes until it has seen a heavy block.
 	firstRate = 32e6
-	// The room is at most what firstRate allows, or so many times the last heavy block.
+	// Beyond that rate and the last heavy block's, the room is at most so many times that block.
 	mostGrowth = 2
 
 	// mostAhead is the share of a room that may be taken before its block's cut.
 	mostAhead = 7.0 / 8
 
-	// Full blocks cannot show which of the two times has changed. So a full ledger has a light one, with a part of the
-	// room, at one height in so many. That is a prime, so that proposers take turns.
+	// Full blocks cannot show which of the two times has changed. So a full ledger may have a light one, with a part of
+	// the room, at one height in so many. That is a prime, so that proposers take turns.
 	lightParts, lightEvery = 4, 17
-	// It also has one after a turn that was so many times too long, or shorter than expected.
-	surprise = 1.5
+	// It does if so many times the fixed time would set its turn, or work seems that much slower than at the last.
+	slowdown = 1.25
+	// It has one at once if either time seems to have changed by so many times.
+	surprise = 2
 	// So many of the last light and heavy blocks count. A pause in a few of them changes nothing.
 	lightKept, heavyKept = 3, 5
 	// Either time counts for at least one part in so many of a turn.
@@ -45,6 +48,9 @@ type Gauge struct {
 	heavy      []block
 	// fixed is in seconds, and perByte in seconds a byte.
 	fixed, perByte float64
+	// perByteThen is what that was at the last light block.
+	perByteThen float64
+	behind      float64
 	// lightAt is the height of the last light block that was planned.
 	lightAt uint64
 }
@@ -55,34 +61,52 @@ type block struct{ work, seconds float64 }
 func (g *Gauge) Learn(height uint64, interval time.Duration, work int, turn time.Duration) {
 	b := block{float64(work), turn.Seconds()}
 	full := work >= g.Room(interval)*7/8
-	surprised := b.seconds > surprise*g.aim(interval) || surprise*b.seconds < g.fixed+g.perByte*b.work
-	// The next block may have been begun.
-	if soon := height + 2; full && g.lightAt <= height && (surprised || soon%lightEvery == 0) {
-		g.lightAt = soon
-	}
 	switch usual := g.usual(interval); {
 	case b.work <= usual*2/5:
-		g.fixedTimes = keep(g.fixedTimes, b.beyond(g.perByte*b.work), lightKept)
+		g.fixedTimes, g.perByteThen = keep(g.fixedTimes, b.beyond(g.perByte*b.work), lightKept), g.perByte
 	case b.work >= usual*3/5:
 		g.heavy = keep(g.heavy, b, heavyKept)
 	}
 	if len(g.fixedTimes) == lightKept {
-		newest := &g.fixedTimes[len(g.fixedTimes)-1]
-		*newest = min(*newest, b.seconds)
-		g.fixed = slices.Min(g.fixedTimes)
+		for i := range g.fixedTimes {
+			g.fixedTimes[i] = min(g.fixedTimes[i], b.seconds)
+		}
+		g.fixed = median(g.fixedTimes)
 	}
 	if len(g.heavy) > 0 {
 		times := make([]float64, len(g.heavy))
 		for i, b := range g.heavy {
 			times[i] = b.beyond(g.fixed) / b.work
 		}
-		slices.Sort(times)
-		g.perByte = times[len(times)/2]
+		g.perByte = median(times)
+	}
+	// The next block may have been begun.
+	if soon := height + 2; full && g.lightAt <= height && g.needsLight(soon, interval) {
+		g.lightAt = soon
 	}
 }
 
+func (g *Gauge) needsLight(height uint64, interval time.Duration) bool {
+	if len(g.fixedTimes) < lightKept {
+		return true
+	}
+	matters := func(fixed float64) bool { return slowdown*g.times()*fixed > leastAim(interval) }
+	newest := g.fixedTimes[lightKept-1]
+	differ := func(a, b float64) bool { return max(a, b) > surprise*min(a, b) }
+	if g.perByte > surprise*g.perByteThen ||
+		matters(max(newest, g.fixed)) && (differ(newest, g.fixed) || differ(g.perByte, g.perByteThen)) {
+		return true
+	}
+	return height%lightEvery == 0 && (matters(g.fixed) || g.perByte > slowdown*g.perByteThen)
+}
+
+// SetBehind takes the share of the ledger's busy routes that are behind.
+func (g *Gauge) SetBehind(share float64) { g.behind = share }
+
 // beyond is what one of the two times leaves of a turn for the other. The first may be out of date.
 func (b block) beyond(seconds float64) float64 { return max(b.seconds-seconds, b.seconds/leastParts) }
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func keep[T any](last []T, next T, most int) []T {
 	return append(last[max(0, len(last)+1-most):], next)
@@ -100,17 +124,21 @@ func (g *Gauge) lastHeavy() float64 {
 	return max(Least, g.heavy[len(g.heavy)-1].work)
 }
 
+func (g *Gauge) times() float64 { return turnTimes + behindTimes*g.behind }
+
 func leastAim(interval time.Duration) float64 { return max(interval+interval/4, leastTurn).Seconds() }
 
 // aim is the seconds that a full block's turn should take.
 func (g *Gauge) aim(interval time.Duration) float64 {
-	return max(leastAim(interval), turnTimes*g.fixed)
+	return max(leastAim(interval), g.times()*g.fixed)
 }
 
 // Room is the work of a full block, on a ledger with this interval.
 func (g *Gauge) Room(interval time.Duration) int {
 	room := max(leastAim(interval)*firstRate, mostGrowth*g.lastHeavy())
-	if g.perByte > 0 {
+	if len(g.heavy) > 0 {
+		last := g.heavy[len(g.heavy)-1]
+		room = max(room, last.work*leastAim(interval)/last.seconds)
 		room = min(room, (g.aim(interval)-g.fixed)/g.perByte)
 	}
 	return max(Least, int(room))

@@ -97,3 +97,28 @@ func TestABurstsFirstBlocksAreShortToo_R9(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerWhoseRoutesAreAllBehindSpendsMoreOfItsTimeOnWork(t *testing.T) {
+	m := kinds["a narrow bucket"]
+	l := model{interval: 200 * ms, random: rand.New(rand.NewPCG(1, 84))}
+	l.run(m, 40, flood)
+	l.SetBehind(1)
+	turns, rate := l.run(m, 300, flood)
+	if most := float64(time.Second / m.perMB); rate < most*3/4 || turns[len(turns)/2] > 8*m.fixed {
+		t.Errorf("turns of %v carry %.1f MB/s, of %.1f", turns[len(turns)/2], rate, most)
+	}
+}
+
+// A light block would waste most of a slot there.
+func TestASteadyLedgerWithLongSlotsMakesNoLightBlock(t *testing.T) {
+	var g Gauge
+	const interval = time.Second
+	m := kinds["a narrow bucket"]
+	for height := uint64(1); height < 200; height++ {
+		work := g.RoomAt(height, interval)
+		if height > 40 && work < g.Room(interval) {
+			t.Fatalf("block %d is light", height)
+		}
+		g.Learn(height, interval, work, m.fixed+time.Duration(float64(m.perMB)*float64(work)/megabyte))
+	}
+}
