@@ -3,7 +3,7 @@
 // A block's turn, from its cut to its attestation, takes a fixed time and a time for each byte of work. The room is the
 // work that fills a turn of an interval and a quarter, or of three times the fixed time if that is longer. So a slow
 // bucket or a long link costs a busy ledger about a third of its time at most. Short turns serve only the routes that
-// are not behind, so three becomes six as all of them fall behind. See journal/bounded-blocks.md.
+// are not behind, so three becomes six as more of them fall behind. See journal/bounded-blocks.md.
 package room
 
 import (
@@ -14,8 +14,9 @@ import (
 const (
 	// leastTurn leaves a ledger with short blocks the time to take an ordinary rush in one.
 	leastTurn = 250 * time.Millisecond
-	// A full block's turn is at least so many times its fixed time, and so many more if every route is behind.
-	turnTimes, behindTimes = 3, 3
+	// A full block's turn is at least so many times its fixed time, and so many more once mostBehind of the routes
+	// are behind.
+	turnTimes, behindTimes, mostBehind = 3, 3, 1.0 / 3
 	// Least is the smallest room. A quarter of it still holds a relay's largest piece.
 	Least = 2 << 20
 
@@ -124,7 +125,7 @@ func (g *Gauge) lastHeavy() float64 {
 	return max(Least, g.heavy[len(g.heavy)-1].work)
 }
 
-func (g *Gauge) times() float64 { return turnTimes + behindTimes*g.behind }
+func (g *Gauge) times() float64 { return turnTimes + behindTimes*min(1, g.behind/mostBehind) }
 
 func leastAim(interval time.Duration) float64 { return max(interval+interval/4, leastTurn).Seconds() }
 
