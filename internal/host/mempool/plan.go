@@ -73,7 +73,7 @@ func (p *Pool) Plan() *Plan {
 // So every route's few live messages come before another's backlog. What is over a route's share of the room comes
 // last, until the room is used up. One such transaction is always offered, however large.
 func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
-	block, places, over := load{}, 0, plan.share()
+	block, delivered, places, over := load{}, load{}, 0, plan.share()
 	had, stopped := make([]load, plan.queues), make([]bool, plan.queues)
 	offer := func(turns []turn, fits func(turn) bool) {
 		slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.rank, b.rank) })
@@ -86,7 +86,9 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 			switch fate {
 			case Taken:
 				block, had[t.queue] = block.plus(t.load), had[t.queue].plus(t.load)
-				places++
+				if places++; t.tx.Batch == nil {
+					delivered = delivered.plus(t.load)
+				}
 			case Failed:
 				failed = append(failed, t.tx)
 			case NoRoom:
@@ -96,9 +98,9 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 	deliveryBytes := plan.config.BlockBytes - min(plan.batchBytes, plan.config.BlockBytes/2)
 	deliveryFits := func(t turn) bool {
 		// Messages past a block's steps could only be written to inboxes, which makes the block slow.
-		useful := block.steps < plan.config.BlockSteps ||
+		useful := delivered.steps < plan.config.BlockSteps ||
 			had[t.queue].steps < plan.config.share(1, max(1, plan.lanes)).steps
-		return useful && places < deliveryPlaces && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
+		return useful && places < deliveryPlaces && (delivered.bytes == 0 || delivered.bytes+t.bytes <= deliveryBytes)
 	}
 	offer(plan.deliveries, deliveryFits)
 	// New calls give way to a burst that this block can finish: an outcome that waits is a block late for

@@ -216,3 +216,13 @@ func TestRoutesCountAsBehindOnlyBeyondALoneBurst(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesTakeNoneOfTheHalfOfABlockThatDeliveriesHave_R9(t *testing.T) {
+	l := newBounded(t, "large")
+	l.config.BlockBytes = 300_000
+	l.submit(gateway, txn.Send, 4000, names("peer", 30)...)
+	l.bring("large", 1, 150_000)
+	if had, _ := l.block(""); had["large"] != 1 {
+		t.Error("the delivery that was over its share found no room after the batches")
+	}
+}
