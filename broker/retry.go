@@ -84,7 +84,7 @@ func (b *Block) retryHeld() {
 	b.env.Bytes = min(wholeBytes, b.produced+max(wholeBytes/4-b.retries.votedBytes, wholeBytes/8)+1)
 	turns := (b.env.Steps+3)/4 - b.stats.Resumed
 	b.agenda.holding = b.inTurn(b.agenda.holding, turns, turnBytes, func(r *peerRoutes) bool {
-		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) == Unlimited {
+		if p := b.nextTurn(&r.held); b.allowanceOfPair(p) == Unlimited {
 			b.retry(p)
 		} else {
 			b.retries.limited = append(b.retries.limited, p)
@@ -123,7 +123,7 @@ func (b *Block) retryVoted(whole *Env) {
 		for left := r.held.len(); left > 0; left-- {
 			p, before := b.nextTurn(&r.held), b.produced
 			hasRoom := b.stats.Resumed < whole.Steps/8 && t.votedBytes < whole.Bytes/8 && !b.full()
-			if t.voted[p] && hasRoom && b.allowance(p.queuedWork()) == Unlimited {
+			if t.voted[p] && hasRoom && b.allowanceOfPair(p) == Unlimited {
 				b.retry(p)
 				t.votedBytes += b.produced - before
 			} else {
@@ -138,7 +138,7 @@ func (b *Block) retryVoted(whole *Env) {
 func (b *Block) retryLimited() {
 	unasked := b.retries.limited[:0]
 	for _, p := range b.retries.limited {
-		if b.full() || b.allowance(p.queuedWork()) == Spent {
+		if b.full() || b.allowanceOfPair(p) == Spent {
 			unasked = append(unasked, p)
 		} else {
 			b.retry(p)
