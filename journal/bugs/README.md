@@ -28,6 +28,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [already-so-beside-a-contrary-change](already-so-beside-a-contrary-change.md): Commands said "already so" while a contrary change waited.
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
+- [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
 - [any-invalid-completion-refuses-its-call](any-invalid-completion-refuses-its-call.md): Any invalid completion refused its call.
@@ -94,6 +95,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
+- [calls-stall-while-another-service-is-checked](calls-stall-while-another-service-is-checked.md): Calls stalled while another service of the database was checked.
 - [calls-stall-while-their-connector-waits](calls-stall-while-their-connector-waits.md): Calls stalled while their connector waited for a connection, or checked for a restore.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
@@ -113,7 +115,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [client-retries-a-key-that-is-not-utf-8](client-retries-a-key-that-is-not-utf-8.md): The Go client retried for ever a request that it could not encode.
 - [client-stays-with-a-gateway-that-lost-its-store](client-stays-with-a-gateway-that-lost-its-store.md): Clients stayed with a gateway that had lost its store.
-- [clock-behind-locks-gateways-out](clock-behind-locks-gateways-out.md): A gateway whose clock was a year behind keeps its machine's gateways from starting.
+- [clock-behind-locks-gateways-out](clock-behind-locks-gateways-out.md): A gateway whose clock was a year behind kept its machine's gateways from starting.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
@@ -149,6 +151,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
 - [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
 - [cut-state-file-crashes-the-webhook-connector](cut-state-file-crashes-the-webhook-connector.md): A state file that was cut short crashed the webhook connector.
+- [cut-streams-keep-a-hung-call](cut-streams-keep-a-hung-call.md): Streams that were cut often kept a hung call for ever.
 - [cut-upload-is-told-that-nothing-is-stored](cut-upload-is-told-that-nothing-is-stored.md): A cut upload was told that nothing was stored.
 - [damaged-block-fails-other-look-ups](damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
@@ -353,11 +356,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
 - [late-drop-calls-nothing-off](late-drop-calls-nothing-off.md): A drop that was approved too late reported success.
 - [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
+- [late-document-is-barred](late-document-is-barred.md): A document that came as its call ended was uncharged, and later barred.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [later-result-takes-a-callbacks-room](later-result-takes-a-callbacks-room.md): A later result's document took the room that a Callback waited for.
 - [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
 - [legs-count-twice-as-unsettled](legs-count-twice-as-unsettled.md): `status` counted a leg twice until its receipt came.
+- [liar-and-laggard-end-a-moved-history](liar-and-laggard-end-a-moved-history.md): A liar and a laggard could end the history at a new bucket.
 - [liar-hides-last-block](liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
@@ -415,6 +420,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [module-traps-after-any-timer](module-traps-after-any-timer.md): A Go module trapped at a collection after any timer.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
 - [move-ends-a-cold-starts-wait](move-ends-a-cold-starts-wait.md): A move to an empty bucket ended a cold start's wait.
@@ -496,6 +502,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-nodes-junk-object-blocks-a-restore](one-nodes-junk-object-blocks-a-restore.md): One junk object made `restore` refuse, and an empty folder hid later blocks.
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
+- [one-peers-runaways-shut-others-out](one-peers-runaways-shut-others-out.md): One peer's runaways shut a module's other peers out.
 - [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
@@ -905,6 +912,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
 - [unfinished-transfers-fill-the-store](unfinished-transfers-fill-the-store.md): Transfers that never finished filled the store, and barred their IDs.
 - [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
+- [unoffered-call-never-stalls](unoffered-call-never-stalls.md): A call with a document never stalled at a busy worker.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unread-streams-keep-old-pushes](unread-streams-keep-old-pushes.md): Relays' unread streams could keep old pushes for good.
