@@ -800,6 +800,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [silent-copy-keeps-pairs-beside-a-benched-one](silent-copy-keeps-pairs-beside-a-benched-one.md): A silent copy kept its pairs beside one that sat out.
 - [silent-keepers-leave-blocks-unwitnessed](silent-keepers-leave-blocks-unwitnessed.md): Silent keepers left blocks unwitnessed.
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
+- [silent-sibling-holds-up-a-copy](silent-sibling-holds-up-a-copy.md): A sibling that answered no request for blocks held up a node's catching up.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [since-cannot-skip-a-lost-block-in-a-copy](since-cannot-skip-a-lost-block-in-a-copy.md): `calls --since --from` failed on a lost block before that time.

@@ -55,9 +55,10 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 }
 
 func readChanges(ctx context.Context, source *link, first uint64) (*catchupv1.ReadChangesResponse, error) {
-	response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
-		return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
-	})
+	response, err := askInTurn(ctx, source,
+		func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
+			return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
+		})
 	// No message may hold a block's writes, which nothing bounds. The state comes in chunks.
 	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeResourceExhausted {
 		err = fmt.Errorf("%w: %w", errGone, err)
@@ -78,7 +79,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 		return proved.Reseating(height)
 	})
 	for height := s.store.Attested() + 1; height <= min(s.store.Height(), upTo); height++ {
-		response, err := ask(ctx, source,
+		response, err := askInTurn(ctx, source,
 			func(ctx context.Context, peer *link) (*catchupv1.ReadHistoryResponse, error) {
 				return peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height})
 			})

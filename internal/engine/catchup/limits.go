@@ -12,6 +12,8 @@ const (
 	// requestSilence ends a request whose connection does not move. A peer that has died is found sooner, by pings.
 	requestSilence = 40 * time.Second
 	ping           = 2 * time.Second
+	// firstSilence ends one that another peer could answer.
+	firstSilence = 2 * time.Second
 	// firstTurn is how long a peer may take over an answer before another is tried, in case it dawdles on purpose.
 	firstTurn = 40 * time.Second
 	// stragglerWait is how long the other peers are awaited once enough have answered.

@@ -34,6 +34,9 @@ type link struct {
 	// turn is the session's limit on one request. It doubles whenever it is reached, so it comes to fit any block and
 	// link. It is nil if there is no other peer to turn to.
 	turn *atomic.Int64
+	// silence is how long a request to it may stand still while others could be asked. It is shared like turn, and
+	// doubles up to requestSilence.
+	silence *atomic.Int64
 	// hung says that the peer was waited for in vain in this attempt, which then asks it nothing more.
 	hung atomic.Bool
 	// gone says that it is no longer listed at this address.
@@ -58,10 +61,11 @@ type session struct {
 // dial does no I/O.
 func (n *Node) dial() (*session, error) {
 	s := &session{Node: n, listed: n.config.Peers.Get(), unwatch: func() {}}
-	var turn *atomic.Int64
+	var turn, silence *atomic.Int64
 	if len(s.listed) > 1 {
-		turn = new(atomic.Int64)
+		turn, silence = new(atomic.Int64), new(atomic.Int64)
 		turn.Store(int64(firstTurn))
+		silence.Store(int64(firstSilence))
 	}
 	for _, peer := range s.listed {
 		client, err := rpc.NewMuxClient(rpc.ClientConfig{
@@ -74,7 +78,7 @@ func (n *Node) dial() (*session, error) {
 		s.all = append(s.all, &link{
 			CatchUpServiceClient: catchupv1connect.NewCatchUpServiceClient(client.Client),
 			office:               lightv1connect.NewLightServiceClient(client.Client),
-			close:                client.Close, name: peer.Name, key: peer.Key, turn: turn,
+			close:                client.Close, name: peer.Name, key: peer.Key, turn: turn, silence: silence,
 			isKin: func() bool { return n.isKin(peer.Key) },
 		})
 	}
@@ -177,6 +181,22 @@ func ask[T any](ctx context.Context, peer *link, request func(context.Context, *
 	return answer, err
 }
 
+// askInTurn is ask for a request that the next peer gets only once this one has failed. It soon gives up on a peer that
+// sends nothing, which wastes no bytes of a slow link.
+func askInTurn[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (T, error) {
+	if peer.silence == nil {
+		return ask(ctx, peer, request)
+	}
+	silence, began := time.Duration(peer.silence.Load()), time.Now()
+	answer, err := ask(ctx, peer, func(ctx context.Context, peer *link) (T, error) {
+		return request(mux.WithSilence(ctx, silence), peer)
+	})
+	if connect.CodeOf(err) == connect.CodeUnavailable && time.Since(began) >= silence {
+		peer.silence.CompareAndSwap(int64(silence), int64(min(2*silence, requestSilence)))
+	}
+	return answer, err
+}
+
 // askAll asks every peer at once, and fails unless enough answer. It waits only a moment for the rest.
 func askAll[T any](
 	ctx context.Context, peers []*link, enough int, request func(context.Context, *link) (T, error),
@@ -233,7 +253,7 @@ func (s *session) confirmBy(ctx context.Context, missing int, source *link, clai
 		if peer == source || missing == 0 {
 			continue
 		}
-		digest, err := ask(ctx, peer, claimed.ask)
+		digest, err := askInTurn(ctx, peer, claimed.ask)
 		if err == nil && !bytes.Equal(digest, claimed.digest) {
 			err = fmt.Errorf("nodes %s and %s disagree", source.name, peer.name)
 			s.config.Logger.Error("two nodes hold different data: the disk or the program of one is faulty",
@@ -260,7 +280,7 @@ func fromAny[T any](
 		return answer, errors.New("no other node has any block")
 	}
 	for _, peer := range slices.Clone(s.links) {
-		answer, err := ask(ctx, peer, fetch)
+		answer, err := askInTurn(ctx, peer, fetch)
 		if err == nil {
 			return answer, nil
 		}

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -100,4 +102,49 @@ func TestAPeerThatHangsIsWaitedForOnceInEachAttempt(t *testing.T) {
 			s.demote(s.links[0]) // The next time, it is first asked to confirm.
 		}
 	})
+}
+
+// mute is a node that tells its tip, and then leaves requests for blocks and state unanswered.
+type mute struct{ service }
+
+func (mute) ReadChanges(ctx context.Context, _ *catchupv1.ReadChangesRequest) (*catchupv1.ReadChangesResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (mute) ReadState(ctx context.Context, _ *catchupv1.ReadStateRequest) (*catchupv1.ReadStateResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAPeerThatSendsNothingIsLeftWellBeforeItsTurnEnds(t *testing.T) {
+	t.Parallel()
+	nodes := newLedger(t, newChain(), 4)
+	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler { return mute{honest} }
+	nodes[1].restart()
+	advance(100, nodes[1:]...)
+	ctx, cancel := context.WithTimeout(t.Context(), firstTurn-time.Second)
+	defer cancel()
+	must(t, nodes[0].Level(ctx, 100))
+}
+
+// starved is a node that takes longer over each request for blocks than it is first given.
+type starved struct{ service }
+
+func (s starved) ReadChanges(
+	ctx context.Context, request *catchupv1.ReadChangesRequest,
+) (*catchupv1.ReadChangesResponse, error) {
+	wake.Sleep(ctx, firstSilence*5/4)
+	return s.service.ReadChanges(ctx, request)
+}
+
+func TestPeersThatAreAllSlowToAnswerAreWaitedFor(t *testing.T) {
+	t.Parallel()
+	nodes := newLedger(t, newChain(), 4)
+	for _, node := range nodes[1:] {
+		node.lie = func(honest service) catchupv1connect.CatchUpServiceHandler { return starved{honest} }
+		node.restart()
+	}
+	advance(3, nodes[1:]...)
+	nodes[0].catchUp(3)
 }

@@ -210,7 +210,7 @@ func (r *chunkReader) read(source *link, from []byte) (*catchupv1.ReadStateRespo
 
 func (r *chunkReader) start(source *link, from []byte) {
 	await := sync.OnceValues(func() (*catchupv1.ReadStateResponse, error) {
-		return ask(r.ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadStateResponse, error) {
+		return askInTurn(r.ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadStateResponse, error) {
 			return peer.ReadState(ctx, &catchupv1.ReadStateRequest{Height: r.height, From: from})
 		})
 	})
