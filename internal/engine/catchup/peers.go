@@ -187,11 +187,11 @@ func askInTurn[T any](ctx context.Context, peer *link, request func(context.Cont
 	if peer.silence == nil {
 		return ask(ctx, peer, request)
 	}
-	silence, began := time.Duration(peer.silence.Load()), time.Now()
+	silence := time.Duration(peer.silence.Load())
 	answer, err := ask(ctx, peer, func(ctx context.Context, peer *link) (T, error) {
 		return request(mux.WithSilence(ctx, silence), peer)
 	})
-	if connect.CodeOf(err) == connect.CodeUnavailable && time.Since(began) >= silence {
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		peer.silence.CompareAndSwap(int64(silence), int64(min(2*silence, requestSilence)))
 	}
 	return answer, err
