@@ -887,6 +887,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
+- [token-outgrows-the-charts-memory](token-outgrows-the-charts-memory.md): A token within its limits ended a gateway at the chart's memory.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
@@ -930,6 +931,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
 - [upload-outlasts-its-token](upload-outlasts-its-token.md): An upload went on after its token was removed.
+- [uploads-from-many-addresses-are-all-cut](uploads-from-many-addresses-are-all-cut.md): Uploads from many addresses were all cut at a narrow link.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
