@@ -76,11 +76,16 @@ func (b *budget) learn(interval time.Duration, steps uint64, took time.Duration)
 	return b.speed
 }
 
+// allowed is the steps of the next block, or zero for any number.
+func (b *budget) allowed() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.steps
+}
+
 // bound wraps the argument of one Fill.
 func (b *budget) bound(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
-	b.mu.Lock()
-	steps := b.steps
-	b.mu.Unlock()
+	steps := b.allowed()
 	if steps == 0 {
 		return take
 	}

@@ -27,9 +27,12 @@ func (s service) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*le
 			break
 		}
 	}
+	roomy := s.hasCapacity()
 	if !s.intake.with(func(pool *mempool.Pool) {
 		response.NextSequence, response.WaitingSequence = pool.NextSequence(session), pool.WaitingSequence(session)
-		response.Room = uint64(pool.RoomFor(session))
+		if roomy {
+			response.Room = uint64(pool.RoomFor(session))
+		}
 	}) {
 		return nil, s.unavailable()
 	}

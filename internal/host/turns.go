@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -60,4 +61,15 @@ func (h *Host) room() int {
 		return 0
 	}
 	return h.turns.gauge.Room(h.interval())
+}
+
+// hasCapacity reports whether nothing but its room would have kept the last block from being twice as large.
+func (h *Host) hasCapacity() bool {
+	last := h.chain.latest.Load()
+	if last == nil {
+		return false
+	}
+	limits := h.limitsAfter(last)
+	steps := min(limits.BlockSteps, cmp.Or(h.budget.allowed(), limits.BlockSteps))
+	return 2*int(last.block.GetSteps()) < steps && 2*int(last.block.GetTransactionBytes()) < limits.BlockBytes
 }

@@ -10,11 +10,15 @@ import (
 // is signed can never be passed. The window therefore holds little more than the next block will take,
 // and the rest waits in the backlog, where a quiet service can get ahead.
 //
+// A ledger that says how much room it has is believed. For any other, the window follows what blocks take, and
+// guesses from the batches that they leave. That guess would take a slow way to the proposer for a full block.
+//
 // It counts weight: an operation's bytes, or a step's part of a block's bytes if that is more.
 type window struct {
-	// block is the weight that a block has room for, which is at most capacity. least is the smallest that the window
-	// gets.
-	block, capacity, least int
+	// block is the weight that a block holds, and least the smallest that the window gets.
+	block, least int
+	// stated says that size is by the ledger's word.
+	stated bool
 	// lateWeight and lateWork are those of the latest batches, and fade alike.
 	lateWeight, lateWork int
 	// interval is the ledger's, and busy how long it worked on its last block.
@@ -45,8 +49,7 @@ type signedBatch struct {
 
 func newWindow(limits Limits) window {
 	return window{
-		block: limits.BlockBytes, capacity: limits.BlockBytes,
-		least:    min(limits.BlockBytes/8, MaxBatchOps*limits.stepBytes()),
+		block: limits.BlockBytes, least: min(limits.BlockBytes/8, MaxBatchOps*limits.stepBytes()),
 		interval: limits.Interval, patience: limits.Interval + limits.lateAfter(), size: limits.BlockBytes, first: 1,
 	}
 }
@@ -54,6 +57,9 @@ func newWindow(limits Limits) window {
 // room returns the weight that may be signed now, and that for services which have no backlog.
 func (w *window) room(now aim, backlog bool) (room, passing int) {
 	size, extra := w.size, w.block/passingParts
+	if w.stated {
+		extra = min(extra, size/passerParts)
+	}
 	// An overdue ledger may have paused, or be overloaded, which only its next blocks can show. Until then calls
 	// stay unsigned, so that they can still be refused.
 	if len(w.waiting) > 0 && now.signed.Sub(w.waiting[0].signed) > w.patience {
@@ -67,20 +73,19 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	// While there is a backlog the window opens gradually, until a quarter of the interval before the cut, so that a
 	// quiet call is not behind a whole block's flood. A ledger that is seldom idle does not keep to its plan.
 	open := 1.0
-	if backlog && w.busy < w.interval/3 {
+	if backlog && !w.stated && w.busy < w.interval/3 {
 		open = min(1, float64(w.interval-now.slack())/float64(w.interval)*4/3)
 	}
 	return int(float64(size)*open) - w.weight, size + extra - w.weight
 }
 
-// follow takes the ledger's word on the work that its blocks have room for.
+// follow takes the ledger's word on the work that its blocks have room for. One block's batches are on their way while
+// the last one's wait.
 func (w *window) follow(room uint64) {
-	if w.block = w.capacity; room > 0 && w.lateWork > 0 {
+	if w.stated = room > 0 && w.lateWork > 0; w.stated {
 		weight := float64(room) * float64(w.lateWeight) / float64(w.lateWork)
-		// The receipts of the gateway's calls are outside that room, and half of w.block is kept for them.
-		w.block = max(w.least, int(min(sourceSteps*weight, float64(w.capacity))))
+		w.size = max(w.least, int(min(mempoolBlocks*weight, float64(w.block))))
 	}
-	w.size = min(w.size, mempoolBlocks*w.block)
 }
 
 // add takes a batch of so many operations.
@@ -99,6 +104,10 @@ func (w *window) ran(sequence uint64, now time.Time, backlog bool) {
 	}
 	w.weight -= taken
 	if taken == 0 {
+		return
+	}
+	if w.stated {
+		w.lastRan, w.takenBefore, w.lastTaken, w.lastPassedOver, w.backlogged = now, w.lastTaken, taken, false, 0
 		return
 	}
 	// A busy or slow ledger cuts a block about when the last has run, so the batches of two must be waiting.

@@ -176,7 +176,7 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 
 const modelSteps, modelOpBytes = 2000, 32
 
-func TestABurstAtALedgerWithLittleRoomHoldsUpNoQuietServiceR9(t *testing.T) {
+func TestABurstAtALedgerWithLittleRoomCostsAQuietServiceTwoBlocksAtMostR9(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blocks, burst = 8, 5 * modelSteps / 2
 		l := &slotLedger{capacity: modelSteps / 2, blockSteps: 20 * modelSteps, busy: 50 * time.Millisecond}
@@ -190,8 +190,24 @@ func TestABurstAtALedgerWithLittleRoomHoldsUpNoQuietServiceR9(t *testing.T) {
 				send(other, "quiet", 1)
 			}
 		})
-		if worst, saved := slices.Max(l.late["quiet"]), len(l.late["burst"]); worst > 1 || saved < burst {
+		if worst, saved := slices.Max(l.late["quiet"]), len(l.late["burst"]); worst > mempoolBlocks || saved < burst {
 			t.Errorf("a quiet call was %d blocks late, and the burst saved %d", worst, saved)
+		}
+	})
+}
+
+// A few slow blocks leave a backlog. What is signed when one block has run then misses the next, though that has room.
+func TestASlowWayToTheProposerIsNotTakenForAFullBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const learning, blocks, perSecond = 12, 6, 8000
+		l := &slotLedger{
+			capacity: 3 * perSecond / 2, blockSteps: 50 * modelSteps, statesRoom: true,
+			busy: 300 * time.Millisecond, forwarding: 800 * time.Millisecond, crowded: map[int]int{2: 500, 3: 500},
+		}
+		box := NewMailbox(new(Usage))
+		l.run(t, learning, blocks, func(_ int, send func(*Mailbox, string, int)) { send(box, "bulk", perSecond/1000) })
+		if worst, saved := slices.Max(l.late["bulk"]), len(l.late["bulk"]); worst > 1 || saved < blocks*perSecond {
+			t.Errorf("%d calls were saved, up to %d blocks late", saved, worst)
 		}
 	})
 }

@@ -1268,7 +1268,8 @@ type SubmitResponse struct {
 	CutsInUs []int64 `protobuf:"varint,4,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
 	// The session's first sequence that is in no block, final or not.
 	WaitingSequence uint64 `protobuf:"varint,5,opt,name=waiting_sequence,json=waitingSequence,proto3" json:"waiting_sequence,omitempty"`
-	// The work that others leave to this signer in a block: its bytes, and 512 for each operation. Zero is a whole block.
+	// The work that others leave to this signer in a block: its bytes, and 512 for each operation.
+	// It is zero if blocks have no such bound, or are near their capacity.
 	Room          uint64 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
