@@ -61,7 +61,8 @@ type block struct{ work, seconds float64 }
 // Learn takes a block of a ledger with this interval, its work, and the length of its turn.
 func (g *Gauge) Learn(height uint64, interval time.Duration, work int, turn time.Duration) {
 	b := block{float64(work), turn.Seconds()}
-	full := work >= g.Room(interval)*7/8
+	// One that was quick leads to a larger room, whichever time was short.
+	full := work >= g.Room(interval)*7/8 && b.seconds >= leastAim(interval)*7/8
 	switch usual := g.usual(interval); {
 	case b.work <= usual*2/5:
 		g.fixedTimes, g.perByteThen = keep(g.fixedTimes, b.beyond(g.perByte*b.work), lightKept), g.perByte

@@ -122,3 +122,17 @@ func TestASteadyLedgerWithLongSlotsMakesNoLightBlock(t *testing.T) {
 		g.Learn(height, interval, work, m.fixed+time.Duration(float64(m.perMB)*float64(work)/megabyte))
 	}
 }
+
+func TestALedgerThatStartsWithABacklogMakesNoLightBlockWhileItsRoomGrows(t *testing.T) {
+	var g Gauge
+	const interval = 200 * ms
+	m := kinds["a wide bucket"]
+	for height, last := uint64(1), 0; height <= 4; height++ {
+		work := g.RoomAt(height, interval)
+		if work < last {
+			t.Fatalf("block %d has %d after %d", height, work, last)
+		}
+		last = work
+		g.Learn(height, interval, work, m.fixed+time.Duration(float64(m.perMB)*float64(work)/megabyte))
+	}
+}
