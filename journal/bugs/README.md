@@ -80,6 +80,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [broken-connections-use-up-a-calls-renewals](broken-connections-use-up-a-calls-renewals.md): Broken connections use up a call's renewals.
 - [bucket-from-before-a-shown-order](bucket-from-before-a-shown-order.md): A restore took a bucket from before a reseat.
 - [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
+- [burst-delays-every-route-of-a-hub](burst-delays-every-route-of-a-hub.md): One route's burst delayed every route of a hub.
 - [burst-of-documents-fails-as-over-quota](burst-of-documents-fails-as-over-quota.md): A burst of small documents failed saved calls as `over_quota`.
 - [burst-passes-the-bound-on-unread-answers](burst-passes-the-bound-on-unread-answers.md): A burst of reads passes a gateway's bound on unread answers.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
@@ -276,6 +277,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gateway-with-a-hung-disk-keeps-its-workers](gateway-with-a-hung-disk-keeps-its-workers.md): A gateway with a hung disk kept its workers.
+- [gateways-window-shrinks-on-a-slow-way](gateways-window-shrinks-on-a-slow-way.md): A gateway's window shrank to a trickle while its ledger had room.
 - [gone-leg-keeps-a-deal-open](gone-leg-keeps-a-deal-open.md): A leg that was gone kept its deal open for good.
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
