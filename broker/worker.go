@@ -201,12 +201,19 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 		p.round++
 		p.takeBack()
 		p.cutoffMs = max(p.cutoffMs, b.clockMs)
-		if reason == contract.Expired && (m.voted || p.late) && service != nil {
+		if reason == contract.Expired && (m.voted || p.late) && service != nil && !b.leavesMarginToGateway(service) {
 			first := max(firstMarginBlocks*b.env.Interval, leastMargin)
 			p.marginMs = min(max(2*p.marginMs, first.Milliseconds()), service.StallLimit().Milliseconds())
 			p.cutoffMs, p.late = max(p.cutoffMs, b.clockMs+p.marginMs), false
 		}
 	}
+}
+
+// leavesMarginToGateway reports whether a gateway that times the worker is at work. That one knows how long votes take,
+// and passes only the calls that they would miss. The ledger's guess would give up others too (W4).
+func (b *Block) leavesMarginToGateway(s *service) bool {
+	return b.settings.gatewaysTimeCalls() &&
+		b.stall().workersMs()-b.worker(s.Name).attendedMs < s.StallLimit().Milliseconds()
 }
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).

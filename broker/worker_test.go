@@ -124,6 +124,22 @@ func TestACallThatNoWorkerWasOfferedDoesNotStallAfterAnExpiryW4(t *testing.T) {
 	openbug.Shows(t, "After an expiry, a worker's calls that are about to expire end as `stalled`", wrong)
 }
 
+// A gateway that times its worker sends ballots, and itself passes the calls that they would miss.
+func TestTheLedgerGivesUpNoCallOfAWorkerWhoseGatewayTimesItW4(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(slices.Concat(f.jobs(0, 1, 0), f.jobs(0, 1, 3*time.Second), f.jobs(0, 1, 8*time.Second))...)
+	f.b.Step(f.a.Pending(f.b)...)
+	shift := f.newShift(1)
+	ballot := ballotOf(f.yeses(shift, 0, 0)[:2]...)
+	for range 5 {
+		f.b.Step()
+	}
+	f.b.Do(ballot)
+	f.b.Do(f.yeses(shift, 0, 0)...)
+	f.a.Receive(f.b)
+	f.reasons(contract.Executed, contract.Expired, contract.Executed)
+}
+
 // Each of these rollbacks would end a round, if the worker were offered its call again and again.
 func TestCancelsAndShortTimeoutsDoNotWearAPairDownW3(t *testing.T) {
 	const lastSend = 40

@@ -53,6 +53,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [kept-pairs](kept-pairs.md): a copy that is taken up by slow calls keeps their pairs, and its others move on.
 - [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [who-times-a-call](who-times-a-call.md): the one rule by which a worker's call stalls.
+- [giving-up](giving-up.md): why some of a worker's calls end before their deadlines, and what it costs to let them wait.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.

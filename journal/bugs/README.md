@@ -357,6 +357,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-drop-calls-nothing-off](late-drop-calls-nothing-off.md): A drop that was approved too late reported success.
 - [late-body-is-not-told-of-its-login](late-body-is-not-told-of-its-login.md): A batch that outlasted its login was answered as unknown.
 - [late-document-is-barred](late-document-is-barred.md): A document that came as its call ended was uncharged, and later barred.
+- [late-read-widens-the-margin](late-read-widens-the-margin.md): A late read had calls passed with no grounds.
 - [late-word-splits-a-deal-with-two-gone-legs](late-word-splits-a-deal-with-two-gone-legs.md): A late word splits a deal that has lost two legs.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [later-result-takes-a-callbacks-room](later-result-takes-a-callbacks-room.md): A later result's document took the room that a Callback waited for.

@@ -13,3 +13,5 @@ Three fixes were built in the broker, and failed.
 So some calls must end before their deadlines. To call that `expired` would be false (R3), and peers of the last release know no further reason. The calls are rolled back at both ends.
 
 `TestACallThatNoWorkerWasOfferedDoesNotStallAfterAnExpiryW4` in `broker` shows it.
+
+Under rules 8 fewer calls end so, since [only the gateway gives them up](../giving-up.md). That entry has two more fixes that failed, with their figures.

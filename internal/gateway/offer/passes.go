@@ -115,7 +115,8 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 	var lastOfferMs int64
 	for _, call := range inbox.Calls {
 		deadlineMs := call.DeadlineUnixMs + s.aheadMs
-		if deadlineMs < nowMs {
+		// The read may be older than the last block taken in, and a verdict has then set the margin from its own time.
+		if deadlineMs < nowMs && call.Index > o.decided {
 			o.passBeforeMs = max(o.passBeforeMs, s.notedMs+s.marginMs(o))
 		}
 		if passing && deadlineMs < max(nowMs, min(o.passBeforeMs, latestMs)) {

@@ -153,6 +153,20 @@ func TestNoCallIsPassedForAnExpiryBehindItW4(t *testing.T) {
 	}
 }
 
+func TestALateReadOfAnExpiredCallMovesNoMarginW4(t *testing.T) {
+	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, MaxRun: 10}, 3)
+	o.voting = true
+	s.noteDeadlines(o, 1, contract.Expired, streamTimeMs-5000)
+	o.decide(1, streamHeight)
+	inbox := &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{Received: 3}, Through: 3, Calls: []*ferryv1.WaitingCall{
+		{Index: 1, DeadlineUnixMs: streamTimeMs - 6000}, {Index: 2, DeadlineUnixMs: streamTimeMs + 2000},
+		{Index: 3, DeadlineUnixMs: 2 * streamTimeMs},
+	}}
+	if _, runs := reads(t, s, inbox); runs[0].Offers[0].Index != 2 {
+		t.Errorf("the offers are %v", runs[0].Offers)
+	}
+}
+
 func TestOneSlowVoteHasFewCallsPassedAndNoneOnceVotesAreQuickW4(t *testing.T) {
 	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1}, 3)
 	o.noteOffers(2, 0)
