@@ -26,8 +26,8 @@ type lineEnds struct {
 type callLine struct {
 	lineEnds
 	peer *peerFlow
-	// calls may include some that are gone.
-	calls []*waiter
+	// long has those of its calls that have long timeouts.
+	calls, long waiters
 }
 
 type waiter struct {
@@ -38,14 +38,30 @@ type waiter struct {
 	gone  bool
 }
 
-// first returns nil if the line is empty.
-func (l *callLine) first() *waiter {
-	for ; len(l.calls) > 0; l.calls[0], l.calls = nil, l.calls[1:] {
-		if !l.calls[0].gone {
-			return l.calls[0]
+func (w *waiter) request(atHome time.Duration, now time.Time) request {
+	return request{timeoutOf(&w.op), now.Sub(w.since), atHome}
+}
+
+// waiters are in order, and may include some that are gone.
+type waiters []*waiter
+
+// first returns nil if all are gone.
+func (ws *waiters) first() *waiter {
+	for ; len(*ws) > 0; (*ws)[0], *ws = nil, (*ws)[1:] {
+		if !(*ws)[0].gone {
+			return (*ws)[0]
 		}
 	}
 	return nil
+}
+
+// lacksRoom returns the flow that has none for the line's first call, or nil. A call with a long timeout cannot pass
+// the earlier ones of its pair, so it takes them along.
+func (l *callLine) lacksRoom(call request, now time.Time) *remoteFlow {
+	if long := l.long.first(); long != nil && l.way().lacksRoom(long.request(call.atHome, now), now) == nil {
+		return nil
+	}
+	return l.way().lacksRoom(call, now)
 }
 
 func (l *callLine) way() way { return way{l.peer, l.peer.callees[l.callee.Service]} }
@@ -114,7 +130,9 @@ func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
 			a.lines.byEnd[l.lineEnds], a.lines.ring = l, append(a.lines.ring, l)
 		}
 		l.calls, w.lines = append(l.calls, w), append(w.lines, l)
-		l.count(t.size, 1)
+		if l.count(t.size, 1); timeoutOf(op) >= longTimeout {
+			l.long = append(l.long, w)
+		}
 	}
 }
 
@@ -125,9 +143,9 @@ func (a *admission) turn(now time.Time, let func(*txn.Op, ticket), refuse func(*
 	ring := a.lines.ring
 	for ; len(ring) > 0; ring = ring[1:] {
 		switch l := ring[0]; {
-		case l.first() == nil:
+		case l.calls.first() == nil:
 			delete(a.lines.byEnd, l.lineEnds)
-		case a.advance(l.first(), now, let, refuse):
+		case a.advance(l.calls.first(), now, let, refuse):
 			ring = append(ring, l)
 		default:
 			standing = append(standing, l)
@@ -140,14 +158,14 @@ func (a *admission) turn(now time.Time, let func(*txn.Op, ticket), refuse func(*
 func (a *admission) advance(
 	w *waiter, now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure),
 ) bool {
-	call := request{timeoutOf(&w.op), now.Sub(w.since), a.atHome()}
+	call := w.request(a.atHome(), now)
 	for _, l := range w.lines {
-		switch full := l.way().lacksRoom(call, now); {
-		case call.waited > max(call.timeout, a.limits.longWait()) && (full != nil || l.first() != w):
+		switch full := l.lacksRoom(call, now); {
+		case call.waited > max(call.timeout, a.limits.longWait()) && (full != nil || l.calls.first() != w):
 			w.leave()
 			refuse(&w.ticket, a.backedUp(cmp.Or(full, &l.peer.remoteFlow), l.peer, l.callee))
 			return true
-		case full != nil, l.first() != w:
+		case full != nil, l.calls.first() != w:
 			return false
 		}
 	}

@@ -118,3 +118,17 @@ func TestAnOverloadedPeerHasOnlyItsOwnLinesShedP5(t *testing.T) {
 		t.Errorf("%v were refused, and %d wait for the overloaded peer", m.refused, m.peers["bank"].inLine)
 	}
 }
+
+func TestAShortTimeoutHoldsUpNoLongOneOfItsPairThroughAnOutageP5(t *testing.T) {
+	const seconds, long = 120, 19
+	m := granting(t, time.Hour)
+	m.peerRoom = 0
+	for second := range seconds {
+		m.timeout = 40 * time.Second
+		m.offer("busy", "bank", 1)
+		m.timeout = time.Hour
+		if m.run(1, long); second > 30 && m.peers["bank"].inLine > 0 || len(m.refused) > 0 {
+			t.Fatalf("after %d s, %d calls are in line and %v were refused", second, m.peers["bank"].inLine, m.refused)
+		}
+	}
+}
