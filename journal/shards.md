@@ -114,15 +114,16 @@ A crash in the middle of the uploads can leave under *f* + 1 finished shards. So
 
 | Option | Verdict |
 |---|---|
-| Always a doubt | An ordinary loss of the site under load would take `--accept-loss`, and make a lossy generation. |
 | No doubt if the gates cover a quorum | Unsafe once a store is left out. The model's mutant `FEW_ARE_NONE` shows it. |
-| **No doubt if 2*f* + 1 seats whose gates are here have no finished copy** | Chosen. One of those is sound and in any quorum. It is the count by which a spare denies a block. A lost store counts for nothing, so *f* lost and *f* lying seats together give a doubt, and never a silent loss. |
+| No doubt if 2*f* + 1 seats whose gates are here have no finished copy | Built first. One of those is sound and in any quorum, so the block is *abandoned*, and the invariant holds. But three old tests delete all but one copy of a confirmed block. With every block sharded, two of their restores passed over it in silence, which was [a bug](bugs/restore-drops-a-block-with-one-copy.md) once. |
+| **No doubt only if the block is abandoned, and no shard is finished** | Chosen. As before, no restore drops a block in silence while one copy of it is left. |
 
-So a lone shard restores nothing, and someone who deletes all but *f* shards of the last block from the original bucket makes it look unattested. The same was true of deleting all its copies. Members that have seen the block still stop that restore.
+So a lone shard restores nothing, and a site that is lost between the first finished shard and the last that is needed takes `--accept-loss`, though nothing confirmed is gone. The refusal says so.
+With requests of 15 to 40 ms that is about 6 ms of a block's 200, or 3% of such losses under heavy load. That is an estimate.
 
-The validator of a finished shard may have signed, and its watermark is then ahead of the restored data. `restore` takes that one mark back, after its stops. It does so only if that node's own shard is there, which it knows by the gates in `gates.json`. So a machine whose shard has been deleted still refuses.
+The validator of a finished shard may have signed, and its watermark is then ahead of the restored data. If the block is abandoned, `restore` takes that one mark back, after its stops. It does so only if that node's own shard is there, which it knows by the gates in `gates.json`. So a machine whose shard has been deleted still refuses.
 
-`spec/gate.pml` had all this before the code did.
+`spec/gate.pml` had the shards before the code did. All the other tests of `harness/sites` pass with every block sharded, in pieces of 256 bytes.
 
 ## What was wrong on the way
 
@@ -133,4 +134,4 @@ The validator of a finished shard may have signed, and its watermark is then ahe
 ## What is left
 
 - Whether a checkpoint has all its later blocks is judged by the heads' names. While validators move to another bucket, a block with just enough heads there may lack a piece. A restore then reports damage, until the next checkpoint.
-- A restore from a replica that has too few shards of the last block needs `--accept-loss`, and a watermark that has that block must be moved aside. A lone whole copy used to be enough.
+- A watermark that has a block of which a replica has too few shards must be moved aside. So must an excused one, on a machine that is not restored.

@@ -12,8 +12,8 @@
  * The second block is large, so a copy of it is a shard: a head under the copy's name, and a piece that is named by its
  * content. A piece that lands first shows nothing until its head has, so only the other order is here. Two finished
  * shards give the block, and the faulty seat's may be false. One sound seat's store may be lost as well, or be a
- * replica. So a recovery that sees a head and cannot join the block refuses, unless three seats whose gates it has
- * stopped have no finished shard.
+ * replica. A block that a recovery cannot join is abandoned if three seats whose gates it has stopped have no finished
+ * shard. Watermarks may then forget it. The recovery refuses if it sees a finished shard, or a head of any other block.
  *
  * mutant OVERWRITES: a copy is written even if its name is taken.
  * mutant GATE_FIRST: the gate is read before the copy has landed.
@@ -28,7 +28,7 @@
  * mutant THIN_SHARDS: it takes three shards to give a block.
  * mutant UNCHECKED: a recovery joins shards without comparing their hashes with the head's.
  * mutant FEW_ARE_NONE: it takes too few shards for a block that was never attested, whichever stores it has read.
- * mutant NEVER_PASSES_OVER: claims that no recovery ends before a finished shard, and so shows that one can.
+ * mutant NEVER_PASSES_OVER: claims that no recovery ends before a head, and so shows that one can.
  * mutant NEVER_RECOVERS: claims that no recovery keeps two attested blocks, and so shows that one can.
  */
 #define SEATS 3
@@ -169,11 +169,12 @@ inline readShards() {
   :: else ->
      /* With no more than the faulty seat against it, a recovery has no need to refuse an attested block. */
      assert(lost < SEATS || !attested(1, 1) && !attested(2, 1));
+     assert(withoutShard < 3 || !attested(1, 1) && !attested(2, 1));
 #ifndef FEW_ARE_NONE
-     refused = hasHead && withoutShard < 3;
+     refused = hasHead && withoutShard < 3 || shards(1) + shards(2) > 0;
 #endif
 #ifdef NEVER_PASSES_OVER
-     assert(refused || shards(1) == 0);
+     assert(refused || !hasHead);
 #endif
   fi;
   lie = 0; lost = 0

@@ -63,7 +63,7 @@ func TestALedgerIsRestoredFromTheShardsOfTwoValidators(t *testing.T) {
 }
 
 // One validator has signed a block of which it alone has a shard. Its machine outlives the data, with the watermark.
-func TestARestorePassesOverABlockWhoseUploadsWereCutShort(t *testing.T) {
+func TestARestoreAsksAndThenPassesOverABlockWhoseUploadsWereCutShort(t *testing.T) {
 	for name, place := range map[string]int{"on the first machine": 0, "on one that joins": 1} {
 		t.Run(name, func(t *testing.T) {
 			var lucky atomic.Pointer[string]
@@ -89,7 +89,8 @@ func TestARestorePassesOverABlockWhoseUploadsWereCutShort(t *testing.T) {
 				e.Must(os.RemoveAll(m.Layout.NodeData(m.node)))
 			}
 			e.machines[place], e.machines[signer] = e.machines[signer], e.machines[place]
-			e.restore()
+			e.machines[0].Expect("restore port", 1, "never confirmed, unless", "--accept-loss")
+			e.restore("--accept-loss")
 			e.call()
 		})
 	}
@@ -110,7 +111,7 @@ func TestAMachineWhoseShardIsGoneRefusesARestoreWithoutItsBlock(t *testing.T) {
 			e.Must(os.Remove(path))
 		}
 	}
-	m.Expect("restore port --without bank", 1, "the watermark of "+m.node)
+	m.Expect("restore port --without bank --accept-loss", 1, "the watermark of "+m.node)
 }
 
 // marked reads the watermark of a node that runs.

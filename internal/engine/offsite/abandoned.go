@@ -70,8 +70,8 @@ func (w *walk) uploadsOf(height uint64) (uploads, error) {
 	return found, err
 }
 
-// judgeShards is for the block after the last, which no copy gives. If a seat has begun a shard of it, it is either
-// abandoned or unproved.
+// judgeShards is for the block after the last, which no copy gives. If a seat has begun a shard of it, it is a doubt
+// unless it is abandoned and no seat can have signed it. A finished shard is also what is left if others were deleted.
 func (b *rebuilding) judgeShards() (Abandoned, error) {
 	w := b.walk(b.lineage[0])
 	next, err := w.uploadsOf(b.last.GetHeight() + 1)
@@ -81,7 +81,10 @@ func (b *rebuilding) judgeShards() (Abandoned, error) {
 	gates, err := b.site.Gates(b.ctx, w.f.generation)
 	lacking := slices.DeleteFunc(gates.here, func(tag string) bool { return slices.Contains(next.finished, tag) })
 	if b.site.Archive().IsWhole() && countSeats(lacking, b.root) >= refuting(b.root) {
-		b.unproved = nil
+		if b.unproved = nil; len(next.finished) > 0 {
+			b.unproved = fmt.Errorf("it lacks block %d: %w to join its shards, so that block was never confirmed, "+
+				"unless objects have been deleted", next.Height, errUnproved)
+		}
 		return next.Abandoned, err
 	}
 	b.unproved = fmt.Errorf("block %d may have been attested: %w to join its shards", next.Height, errUnproved)

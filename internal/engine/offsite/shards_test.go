@@ -194,7 +194,7 @@ func TestSevenShardsTakeUnderHalfTheBytesOfSevenCopiesAndArePruned(t *testing.T)
 	}
 }
 
-func TestTooFewShardsAreADoubtUnlessTheSeatsShowThatNoneWasAttested(t *testing.T) {
+func TestTooFewShardsAreADoubtUnlessTheSeatsShowThatNoneHasSigned(t *testing.T) {
 	// Two validators have finished their shards, and two more have landed only their heads.
 	crash := func(isSpread bool) *shardedLedger {
 		l := newShardedLedger(t, 7, isSpread)
@@ -202,35 +202,39 @@ func TestTooFewShardsAreADoubtUnlessTheSeatsShowThatNoneWasAttested(t *testing.T
 		l.remove(slices.Concat(l.files(l.all[2], "p", 2), l.files(l.all[3], "p", 2)))
 		return l
 	}
+	unfinish := func(l *shardedLedger) { l.remove(slices.Concat(l.files(l.all[0], "p", 2), l.files(l.all[1], "p", 2))) }
+	replicate := func(l *shardedLedger) {
+		replica := t.TempDir()
+		l.must(os.CopyFS(replica, os.DirFS(l.dir)))
+		l.recoverFrom([]string{replica})
+	}
 	for name, c := range map[string]struct {
-		isSpread bool
-		then     func(*shardedLedger)
-		isDoubt  bool
+		then                            func(*shardedLedger)
+		isSpread, isPassedOver, excuses bool
 	}{
-		"one store":            {false, func(*shardedLedger) {}, false},
-		"a store each":         {true, func(*shardedLedger) {}, false},
-		"a lone shard":         {false, func(l *shardedLedger) { l.remove(l.files(l.all[1], "h", 2)) }, false},
-		"a store that is lost": {true, func(l *shardedLedger) { l.recoverFrom(l.dirs[:6]) }, true},
-		"a replica": {false, func(l *shardedLedger) {
-			replica := t.TempDir()
-			l.must(os.CopyFS(replica, os.DirFS(l.dir)))
-			l.recoverFrom([]string{replica})
-		}, true},
-		"a damaged piece": {false, func(l *shardedLedger) {
+		"one store":            {then: func(*shardedLedger) {}, excuses: true},
+		"a store each":         {then: func(*shardedLedger) {}, isSpread: true, excuses: true},
+		"a lone shard":         {then: func(l *shardedLedger) { l.remove(l.files(l.all[1], "h", 2)) }, excuses: true},
+		"a store that is lost": {then: func(l *shardedLedger) { l.recoverFrom(l.dirs[:6]) }, isSpread: true},
+		"a replica":            {then: replicate},
+		"heads alone":          {then: unfinish, isPassedOver: true},
+		"a replica's heads":    {then: func(l *shardedLedger) { unfinish(l); replicate(l) }},
+		"a damaged piece": {then: func(l *shardedLedger) {
 			l.all[4].copyShard(l.lastBlock())
 			l.must(os.Truncate(l.files(l.all[4], "p", 2)[0], 100))
-		}, true},
-		"a head of the block after": {false, func(l *shardedLedger) {
+		}},
+		"a head of the block after": {then: func(l *shardedLedger) {
+			unfinish(l)
 			l.addBy(l.large(2), l.all[0])
 			l.remove(l.files(l.all[0], "p", 3))
-		}, true},
+		}},
 	} {
 		l := crash(c.isSpread)
 		c.then(l)
 		done, err := l.rebuild(l.read(l.root))
-		if err != nil || done.Height != 1 || (done.Doubt != nil) != c.isDoubt {
+		if err != nil || done.Height != 1 || (done.Doubt == nil) != c.isPassedOver {
 			t.Errorf("with %s, it has rebuilt %+v: %v", name, done, err)
-		} else if !c.isDoubt && (!l.isExcused(done, 0) || l.isExcused(done, 2) || l.isExcused(done, 6)) {
+		} else if l.isExcused(done, 0) != c.excuses || l.isExcused(done, 2) || l.isExcused(done, 6) {
 			t.Errorf("with %s, it excuses the wrong nodes: %+v", name, done)
 		}
 	}
