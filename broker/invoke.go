@@ -24,11 +24,11 @@ func (s *state) invocation(service, key string) keyed {
 }
 
 // barOf gives the record for a key that a withdrawal has found neither used nor forgotten.
-func (b *Block) barOf(withdrawal *txn.Op, id *keyID) []byte {
-	if !id.dated() || b.settings.versions.Rules < registry.GuardedRules {
+func (b *Block) barOf(withdrawal *txn.Op) []byte {
+	if b.settings.versions.Rules < registry.GuardedRules {
 		return barredKey
 	}
-	return datedBar(b.invocation(withdrawal.Service, withdrawal.Key).savedHeight)
+	return placedBar(b.invocation(withdrawal.Service, withdrawal.Key).savedHeight, b.env.Height)
 }
 
 // invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).

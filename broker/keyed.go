@@ -45,9 +45,11 @@ func (id *keyID) dated() bool { return id.bytes[0] == tagDatedKey }
 // barredKey is the record of a withdrawn key. No other is this short.
 var barredKey = []byte{0}
 
-// datedBar is that of a dated key from rules 8. It can outlast the record of the key's invocation, so it has the height
-// at which that succeeded, or zero. It begins as a call's would, with no place.
-func datedBar(invokedHeight uint64) []byte { return codec.AppendUints(nil, 0, 0, invokedHeight) }
+// placedBar is that from rules 8, which has the withdrawal's block. It can outlast the record of the key's invocation,
+// so it has the height at which that succeeded too, or zero. It begins as a call's would, with no place.
+func placedBar(invokedHeight, height uint64) []byte {
+	return codec.AppendUints(nil, 0, 0, invokedHeight, height)
+}
 
 // shortDigest is enough of a content digest to tell a resend from a conflict. Only the key's own
 // service chooses either content, so nobody gains by a collision.
@@ -64,8 +66,8 @@ type keyed struct {
 	mark txn.AfterDigest
 
 	barred, forgotten bool
-	// tellsInvocation marks a datedBar, whose savedHeight is the invocation's.
-	tellsInvocation bool
+	// barredHeight is zero but for a placedBar, whose savedHeight is the invocation's.
+	barredHeight uint64
 }
 
 func (k *keyed) saved() bool { return k.index > 0 }
@@ -83,7 +85,7 @@ func (s *state) keyed(id *keyID, service, key string) keyed {
 		if k.saved() {
 			copy(k.digest[:], r.Take(uint64(len(k.digest))))
 		} else {
-			k.barred, k.tellsInvocation = true, true
+			k.barred, k.barredHeight = true, r.Uint()
 		}
 		if r.Len() > 0 {
 			copy(k.mark[:], r.Take(uint64(len(k.mark))))

@@ -339,7 +339,7 @@ func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
 		return refuseForUnheard(b.env.Unheard.Peers[0])
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
-	bar := b.barOf(op, id)
+	bar := b.barOf(op)
 	b.store.Set(b.keys.whole(id.bytes[:]), bar)
 	b.noteKey(id)
 	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.

@@ -48,7 +48,7 @@ func (v *View) pairName(p *pair) *ferryv1.Pair {
 // its block. Package recall completes that, and searches for the call of a forgotten key.
 func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
 	known := v.keyed(new(idOf(service, key)), service, key)
-	if known.barred && !known.tellsInvocation {
+	if known.barred && known.barredHeight == 0 {
 		invoked := v.invocation(service, key)
 		known.savedHeight, known.forgotten = invoked.savedHeight, invoked.forgotten
 	}
@@ -56,7 +56,10 @@ func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
 	case known.forgotten:
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_FORGOTTEN, Key: key}
 	case known.barred:
-		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key, InvokedHeight: known.savedHeight}
+		return &ferryv1.CallStatus{
+			Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key, InvokedHeight: known.savedHeight,
+			WithdrawnHeight: known.barredHeight,
+		}
 	case !known.saved():
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
 	default:

@@ -1,6 +1,6 @@
 # What a replay can put right, and what it cannot
 
-[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is still open after a fix that was undone, and two need knowledge that only the app has.
+[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is half fixed at the second attempt, and two need knowledge that only the app has.
 
 ## Money that is spent again after `ferry.pass_over`
 
@@ -28,8 +28,13 @@ That also closed a hole which nobody had listed: the replay ends before such a t
 | Option | Judgement |
 |---|---|
 | Run such triggers first | Built, and kept in `experiments/unsaved-first/`. A trigger that pays only if the money is there pays nothing, and a peer collects that money again. One that always pays fails, and the replay stands still. |
-| Run them last, but before the replay ends, and sooner if an outcome's row is missing | Not built, for lack of time to test it. It should stop the new call's spending, and is the one to try next. Such a trigger can still see money that came after it. |
-| **Run them after the replay, as 0.7.0 does** | Chosen, and listed as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. A storm of 12 restores with such triggers ended with two of their calls unbooked as strays, and four pairs waiting in doubt for the operator. |
+| Run them last, but before the replay ends, and sooner if an outcome's row is missing | Not built. It should stop the new call's spending, but such a trigger can still see money that came after it. |
+| Run them after the replay, as 0.7.0 does | This is left for rules 7, as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. A storm of 12 restores with such triggers ended with two of their calls unbooked as strays, and four pairs waiting in doubt for the operator. |
+| **Have the ledger say which block withdrew the key, and run them at its end** | Chosen, under rules 8. Both attempts had taken for granted that no block dates such a row. One did, and only the key's record failed to say so. |
+
+The trigger first ran just after that block, as an outcome's does after its own, so the place is as good as any other event's. Before each event, a replay now looks up every row that has no known call: at first all of the outbox, and then those that code has made again. It keeps one snapshot of what it has looked at, where the first fix marked each row and crowded out its own look-ups.
+
+The storm passed with two seeds: 12 and 11 restores, and 14,089 calls with nothing wrong. So did both scripts that had undone the first fix. The cost is that a replay beside 150,000 unsent rows took 32 s on four busy cores, against 2 s for 0.7.0 on another day. Each withdrawn key takes a few more bytes. A row that is cancelled out of turn can still be placed late, behind an earlier row of its pair that was withdrawn after it.
 
 **A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
 

@@ -35,14 +35,16 @@ A tester then paused a gateway from the snapshot until after the boot. It had se
 | The state keeps the list | One faulty proposer's name would then stay until others had cleared it. |
 
 Keys now wait for as long as any peer is unheard. The connector's place is found by keys that never have a call, so those are exempt, and its database goes on. A key that is dated over a minute after the start is exempt too, since no lost block could have taken it. That rests on the clock, but it only opens what used to be open to every key.
-Gateways keep their own refusals, which are all that rules 7 have.
+Gateways keep their own refusals of calls, which are all that rules 7 have.
+
+That bred a stall. A connector looks up its unsent rows until it has checked for a restore, and waited for those answers for as long as the peer stayed down. It now gives them up once the check is over, which `TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown` shows. A real replay does wait for the peer, if it has a row with no known call.
 
 `TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn` and the tests in `broker/unheard_test.go` show it. The tester's script gave index 2 twice before, and is refused now.
 
 ## The cost
 
 - After a cold start, a call to a peer that is down is refused, where it used to be saved and wait. `ferry proceed` ends that.
-- While any peer is unheard, an app cannot look up or withdraw an unknown key of its own, until `ferry proceed`. For the first minute no withdrawal or cancellation passes, so a PostgreSQL connector starts that much later.
+- While any peer is unheard, an app cannot look up or withdraw an unknown key of its own, until `ferry proceed`. Under rules 7 no withdrawal or cancellation passes for the first minute, so a PostgreSQL connector starts that much later.
 - A `Callback` that returns the error of a call to such a peer holds up its pair's outcomes. A node that alone cannot reach a peer refuses calls to it in its turns.
 - A ledger whose peers are all down waits for one.
 

@@ -125,7 +125,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
 			QuorumTripUs:      s.quorumTripUs.Load(),
 		}
-		response.Unheard, response.KeysInDoubt = s.unheard.forGateways(r.Gone)
+		response.Unheard, response.KeysInDoubt = s.unheard.forGateways(r.Gone, r.Registry)
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()
 			response.Deliveries += count

@@ -8,10 +8,11 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// gatewaysDoubtKeysFor is how long they withdraw and cancel nothing while a peer is unheard. They cannot tell which
-// keys have calls, so it must end.
+// gatewaysDoubtKeysFor is how long they withdraw and cancel nothing while a peer is unheard, under rules 7. They
+// cannot tell which keys have calls, so it must end.
 const gatewaysDoubtKeysFor = time.Minute
 
 // unheard has the peers that may have seen calls which the node's data lacks. It is safe for concurrent use.
@@ -59,9 +60,10 @@ func (u *unheard) but(isGone func(peer string) bool) broker.Unheard {
 }
 
 // forGateways gives the fields of Info by which they refuse what a block under rules 7 would take.
-func (u *unheard) forGateways(isGone func(peer string) bool) (peers []string, keys bool) {
+func (u *unheard) forGateways(isGone func(peer string) bool, current func() *registry.Registry) ([]string, bool) {
 	now := u.but(isGone)
-	return now.Peers, len(now.Peers) > 0 && time.Since(time.UnixMilli(now.SinceMs)) < gatewaysDoubtKeysFor
+	return now.Peers, len(now.Peers) > 0 && current().InForce().Rules < registry.GuardedRules &&
+		time.Since(time.UnixMilli(now.SinceMs)) < gatewaysDoubtKeysFor
 }
 
 // mayHave reports whether an unheard peer may have a call that the state lacks.

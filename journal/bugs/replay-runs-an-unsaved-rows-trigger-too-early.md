@@ -6,6 +6,6 @@ A tester, a model, had a peer pay an account, and then cancelled a row whose tri
 
 **Fix.** That fix is [undone](../limits-of-a-replay.md#outcomes-that-are-overtaken).
 
-**Cost.** The older bug is back, as a known issue.
+**Cost.** The older bug came back, until a second fix under rules 8.
 
 **Test.** `TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt`.

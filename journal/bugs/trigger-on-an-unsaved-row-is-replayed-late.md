@@ -4,6 +4,6 @@ After a restore, the rows that such a trigger had made were made again behind la
 
 **Cause.** A row with no call counted as new, and waited for the replay's end. But the lost database had had its refusal, and had run its triggers.
 
-**Still open.** Answering such rows first [caused a worse bug](replay-runs-an-unsaved-rows-trigger-too-early.md), and was undone. [The options](../limits-of-a-replay.md#outcomes-that-are-overtaken) have the next one to try.
+**Fix.** Answering such rows first [caused a worse bug](replay-runs-an-unsaved-rows-trigger-too-early.md), and was undone. Under rules 8 a withdrawn key now tells its block, and [the replay puts the outcome there](../limits-of-a-replay.md#outcomes-that-are-overtaken).
 
-**Tests.** `TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn` and `TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid` are expected failures.
+**Tests.** `TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn`, `TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid` and `TestAReplayRunsTriggersOnUnsavedRowsThatCodeMakesAgainBetweenTheSameVerdicts`.

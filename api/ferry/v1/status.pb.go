@@ -479,6 +479,8 @@ type CallStatus struct {
 	Deal *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
 	// With the stage WITHDRAWN: an invocation had succeeded under the key, in this block. No withdrawal undoes that.
 	InvokedHeight uint64 `protobuf:"varint,19,opt,name=invoked_height,json=invokedHeight,proto3" json:"invoked_height,omitempty"`
+	// With the stage WITHDRAWN: the block that withdrew the key, or zero if that was before rules 8.
+	WithdrawnHeight uint64 `protobuf:"varint,20,opt,name=withdrawn_height,json=withdrawnHeight,proto3" json:"withdrawn_height,omitempty"`
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
 	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Outcome. It is set once a call has its verdict, or a deal has settled.
@@ -649,6 +651,13 @@ func (x *CallStatus) GetDeal() *Deal {
 func (x *CallStatus) GetInvokedHeight() uint64 {
 	if x != nil {
 		return x.InvokedHeight
+	}
+	return 0
+}
+
+func (x *CallStatus) GetWithdrawnHeight() uint64 {
+	if x != nil {
+		return x.WithdrawnHeight
 	}
 	return 0
 }
@@ -1600,7 +1609,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc8\x06\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xf3\x06\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1623,7 +1632,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
 	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12%\n" +
-	"\x0einvoked_height\x18\x13 \x01(\x04R\rinvokedHeight\x12\x14\n" +
+	"\x0einvoked_height\x18\x13 \x01(\x04R\rinvokedHeight\x12)\n" +
+	"\x10withdrawn_height\x18\x14 \x01(\x04R\x0fwithdrawnHeight\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
 	"\x06agreed\x18( \x01(\bR\x06agreed\x126\n" +
 	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\x12C\n" +

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
@@ -17,6 +19,8 @@ import (
 const (
 	// reviewEvery spaces a line's looks at whether its doubt is over.
 	reviewEvery = 250 * time.Millisecond
+	// slowLookUp spaces the same looks while it waits for the ledger.
+	slowLookUp = time.Second
 	// lookUpsAtOnce is for each line, and for the survey.
 	lookUpsAtOnce = 64
 )
@@ -31,12 +35,14 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	}
 	looks := l.looks.Load()
 	unsaved := make([]bool, len(rows))
+	doubting, stop := l.whileInDoubt(ctx, rows)
+	defer stop()
 	var asking errgroup.Group
 	asking.SetLimit(lookUpsAtOnce)
 	for i, r := range rows {
 		if r.Verb == "call" || r.ByHand {
 			asking.Go(func() error {
-				status, err := l.client.Lookup(ctx, l.Service, r.Key)
+				status, err := l.client.Lookup(doubting, l.Service, r.Key)
 				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
 					rows[i].found = &client.Saved{Index: status.Index, Height: status.SavedHeight, Duplicate: true}
 				}
@@ -45,7 +51,7 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		}
 	}
 	if err := asking.Wait(); err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(doubting), err)
 	}
 	var neverLost []string
 	for i, r := range rows {
@@ -70,6 +76,26 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	return free, err
 }
 
+// whileInDoubt ends with errOutdated once some rows would no longer be looked up. A ledger that waits for one peer
+// after a cold start says of no key that it has no call, but it takes calls to the others.
+func (l *line) whileInDoubt(ctx context.Context, rows []row) (_ context.Context, stop func()) {
+	doubting, end := context.WithCancelCause(ctx)
+	key := l.doubted
+	if first := slices.IndexFunc(rows, func(r row) bool { return r.InDoubt }); key == "" && first >= 0 {
+		key = rows[first].Key
+	}
+	l.lines.Go(func() {
+		for key != "" && connect.Sleep(doubting, slowLookUp) {
+			var isOver bool
+			const query = "SELECT ferry.keeps_back($1, ferry.is_drawn($2)) IS NULL"
+			if err := l.work.QueryRow(ctx, query, l.id, key).Scan(&isOver); err == nil && isOver {
+				end(errOutdated)
+			}
+		}
+	})
+	return doubting, func() { end(nil) }
+}
+
 // review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows
 // are sifted again: their calls may have been saved since, and the survey would wait for their answers. So would
 // the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all.
@@ -82,7 +108,11 @@ func (l *line) review(ctx context.Context) error {
 	isKept := func(key string) bool { return l.kept[key] }
 	switch {
 	case err != nil:
-	case why == nil, l.doubtedAfter != l.looks.Load(), slices.ContainsFunc(saved, isKept):
+	case why == nil:
+		// An answer would end the problem too, but a replay may have answered the line's last row.
+		_, err = l.work.Exec(ctx, "DELETE FROM ferry.problems WHERE pair = $1 AND kind = 'doubt'", l.name)
+		l.doubted = ""
+	case l.doubtedAfter != l.looks.Load(), slices.ContainsFunc(saved, isKept):
 		l.doubted = ""
 	case *why != "":
 		l.report(ctx, l.doubt, fmt.Errorf("call %s and the later rows wait, since %s", l.doubted, *why))

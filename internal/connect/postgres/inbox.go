@@ -44,6 +44,12 @@ func (t *term) apply(ctx context.Context, pair string) {
 			return t.work.QueryRow(ctx, "CALL ferry.apply($1, $2, $3, NULL, NULL)",
 				t.id, pair, lockWaitMS(crowd)).Scan(&state, &turn)
 		})
+		if err == nil && state == "held" && turn != nil && *turn == pair {
+			// The next check would do this too, but each event that makes such a row would wait for one.
+			if found, _ := t.examine(ctx); found {
+				state = ""
+			}
+		}
 		if !isIncoming(pair) {
 			t.notices.Wake(t.Service)
 		}

@@ -320,6 +320,8 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 			status, err := l.ledger.Withdraw(ctx, l.Service, r.Key)
 			if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
 				rows[i].Verb = "call" // Its answer says whether the key's call is this one.
+			} else if r.InDoubt {
+				return l.placeUnsaved(ctx, l.name, r.Ordinal, status.WithdrawnHeight)
 			}
 			return err
 		})

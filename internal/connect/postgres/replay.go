@@ -72,6 +72,9 @@ func (t *term) renewCheck(ctx context.Context) (free bool, _ error) {
 		return false, err
 	}
 	t.checked.Store(true)
+	if _, err := t.examine(ctx); err != nil {
+		return false, err
+	}
 	var turn []string
 	const end = "SELECT ferry.end_replay($1), ARRAY(SELECT pair FROM ferry.next_replayed($2, 1))"
 	err = t.own.QueryRow(ctx, end, t.id, t.Service).Scan(&free, &turn)

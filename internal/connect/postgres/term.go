@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,8 @@ type term struct {
 	horizon uint64
 	// barred says that no vote of an earlier database can decide a call after the blocks that the client has heard of.
 	barred atomic.Bool
+	// examining is held while a replay's rows are looked up.
+	examining sync.Mutex
 	// fence is the first that is not known to be closed.
 	fence atomic.Uint64
 	// looks counts the survey's finished looks at all of the service's pairs.

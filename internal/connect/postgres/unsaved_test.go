@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -34,7 +35,7 @@ func TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt(t *test
 	b.is("TABLE seen", "500")
 }
 
-// The ledger has no event for a row that it never saved, and so no place for that row's trigger.
+// The ledger has no event for a row that it never saved, so the withdrawal of its key places that row's trigger.
 func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.T) {
 	b := south(t)
 	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
@@ -51,18 +52,29 @@ func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.
 	b.fallBack(backup)
 	b.exec("INSERT INTO restored DEFAULT VALUES;" + insert("b"))
 	b.connect()
-	b.becomes("SELECT key FROM ferry.overtaken", "for a")
+	b.becomes(written, "1, 2")
 	b.exec(insert("c"))
-	b.becomes(written, "2, 3")
-	b.writeOvertaken("south/bank to north/echo lane 0")
-	b.becomes("SELECT count(*) FROM steps", "3")
+	b.becomes(written, "1, 2, 3")
 	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
-	openbug.Shows(t, "After a PostgreSQL restore, a trigger on `not_saved` runs again too late",
-		b.differs(written, "1, 2, 3"))
 }
 
 func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
-	b := south(t)
+	if err := spendAfterATriggerOnAnUnsavedRow(south(t)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderRules7(t *testing.T) {
+	t.Parallel()
+	old := ledger("south")
+	old.Rules = 7
+	b := open(testnet.Start(t, ledger("north"), old), "south")
+	b.exec("INSERT INTO bank.accounts VALUES ('ann', 1000)")
+	openbug.Shows(t, "Under rules 7, a trigger on `not_saved` runs again too late after a PostgreSQL restore",
+		spendAfterATriggerOnAnUnsavedRow(b))
+}
+
+func spendAfterATriggerOnAnUnsavedRow(b *bank) (spent error) {
 	b.exec("CREATE TABLE restored (); CREATE TABLE reserved ()")
 	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
 	b.prefix("settle", `IF NEW.key = 'a' THEN
@@ -81,9 +93,29 @@ func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
 	b.connect()
 	status, err := north.Await(b.Ctx, "bank", saved)
 	b.Must(err)
-	var spent error
 	if status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
 		spent = errors.New("a new call has collected the money that the trigger had paid")
 	}
-	openbug.Shows(t, "After a PostgreSQL restore, a trigger on `not_saved` runs again too late", spent)
+	return spent
+}
+
+// Each commit makes a row that is refused, and the next call comes only once that row's trigger has run.
+func TestAReplayRunsTriggersOnUnsavedRowsThatCodeMakesAgainBetweenTheSameVerdicts(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint)")
+	b.prefix("commit", `INSERT INTO steps (index) VALUES (call.index);
+		INSERT INTO ferry.calls (destination, lane) VALUES ('nowhere/bank', call.index % 2);`)
+	b.prefix("settle", "INSERT INTO steps (index) VALUES (0);")
+	b.connect()
+	backup := b.server.Backup()
+	for i := range 4 {
+		b.send(payment(0, "bob", 1))("executed")
+		b.becomes("SELECT count(*) FROM steps", fmt.Sprint(2*i+2))
+	}
+	first := b.show(written)
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "8")
+	b.is(written, first)
+	b.becomes("SELECT count(*) FROM ferry.problems WHERE kind <> 'invalid row'", "0")
 }

@@ -50,7 +50,7 @@ BEGIN
         WHERE s.renewed_at < (SELECT min(found_at) FROM ferry.restores WHERE found_at <= now()) OR EXISTS (
           SELECT FROM ferry.inbox WHERE pair > s.service || ' ' AND pair < s.service || '!'
             AND (lost OR coalesce(height, 0) <= s.horizon) AND pair NOT IN (TABLE ferry.passed))) THEN false
-      ELSE NOT ferry.owes_answers() AND ferry.unmended() IS NULL END AS ended),
+      ELSE ferry.is_examined() AND NOT ferry.owes_answers() AND ferry.unmended() IS NULL END AS ended),
   calls AS (DELETE FROM ferry.open_calls WHERE (TABLE replay)),
   passes AS (DELETE FROM ferry.passes WHERE (TABLE replay))
   DELETE FROM ferry.restores WHERE (TABLE replay);
