@@ -53,7 +53,8 @@ func (t *term) examine(ctx context.Context) (found bool, _ error) {
 		}
 	}
 	if err == nil {
-		_, err = t.work.Exec(ctx, "UPDATE ferry.copies SET examined = $2::text::pg_snapshot WHERE id = $1", t.id, snapshot)
+		const note = "UPDATE ferry.copies SET examined = $2::text::pg_snapshot WHERE id = $1"
+		_, err = t.work.Exec(ctx, note, t.id, snapshot)
 	}
 	return len(rows) > 1, err
 }
