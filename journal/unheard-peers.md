@@ -41,11 +41,25 @@ That bred a stall. A connector looks up its unsent rows until it has checked for
 
 `TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn` and the tests in `broker/unheard_test.go` show it. The tester's script gave index 2 twice before, and is refused now.
 
+## A whole network's boot
+
+At full size, a power cut of all 300 members then had 500,000 calls refused, for up to a minute. 0.7.0 had refused none. Each of 1,236 nodes asked all the others, in the order of names, and that is 1.5 million handshakes. A hub's node got 60 answers a second, so to ask more at once would have gained nothing. A peer that was still booting at its turn was asked again only behind all the rest.
+
+| Change | Why |
+|---|---|
+| Ask the busiest peers first, and their retries before any stranger | A member calls about an eighth of the others. |
+| Ask the rest at 25 a second, and at once if a call waits for one | Members that had finished would otherwise keep the processors from the hubs. |
+| A call waits unsaved at its gateway | It costs none of its timeout. After 10 s with no further answer, the rest are down. |
+| A proposer leaves out, for 3 s, a batch for a peer that it has not heard | A gateway goes by its quickest nodes, and a slower one's block refused the call. |
+
+A peer's own deliveries were not taken for its answer, since only a clock would tell that one was sealed after the boot. Nor were siblings' words, which would need each node's list in its reports.
+
 ## The cost
 
 - After a cold start, a call to a peer that is down is refused, where it used to be saved and wait. `ferry proceed` ends that.
 - While any peer is unheard, an app cannot look up or withdraw an unknown key of its own, until `ferry proceed`. Under rules 7 no withdrawal or cancellation passes for the first minute, so a PostgreSQL connector starts that much later.
 - A `Callback` that returns the error of a call to such a peer holds up its pair's outcomes. A node that alone cannot reach a peer refuses calls to it in its turns.
+- Among 300 members, the last stranger is heard after about 45 s. Unknown keys, and handlers' first calls to a peer, wait that long.
 - A ledger whose peers are all down waits for one.
 
 Three tests booted a ledger while its only peer was down, and two then saved a call to that peer, which is exactly what must no longer happen. Each now has a third member. The ledger must still boot with no command while one is down, and must carry a call to the other meanwhile.

@@ -73,7 +73,7 @@ func (h *Host) fill(room int, take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan().Within(room) }) {
 		return
 	}
-	failed := plan.Fill(h.ifAssured(h.withinDisk(h.budget.bound(take))))
+	failed := plan.Fill(h.unheard.ifHeard(h.ifAssured(h.withinDisk(h.budget.bound(take)))))
 	if len(failed) > 0 {
 		h.counts.dropped.Add(uint64(len(failed)))
 		h.intake.with(func(pool *mempool.Pool) {

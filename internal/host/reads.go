@@ -113,7 +113,8 @@ func listLimit(asked uint32) int {
 }
 
 // Info is open to relays too, whose clients compare the nodes' heights.
-func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+func (s service) Info(_ context.Context, request *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
+	s.unheard.await(request.GetAwaited())
 	return read(s, func(r reading) (*ledgerv1.InfoResponse, error) {
 		limits := s.limitsAfter(r.Publication)
 		response := &ledgerv1.InfoResponse{

@@ -35,3 +35,26 @@ func TestANodeDeniesNoCallThatAnUnheardPeerMayHave(t *testing.T) {
 		}
 	})
 }
+
+func TestAProposerLeavesOutABatchForAnUnheardPeerOnlyForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{config: Config{Logger: slog.New(slog.DiscardHandler)}}
+		expect := func(to string, want Fate) {
+			tx := &txn.Tx{Batch: &txn.Batch{Ops: []txn.Op{{Kind: txn.Send, Peer: txn.AddressOf(to + "/pay")}}}}
+			if got := h.unheard.ifHeard(func(*txn.Tx) Fate { return Taken })(tx); got != want {
+				t.Errorf("a batch for %s has the fate %v", to, got)
+			}
+		}
+		h.SetUnheard([]string{"bank", "dock", "mint", "port"})
+		expect("bank", NoRoom)
+		expect("customs", Taken)
+		if !h.IsAwaited("bank") || h.IsAwaited("dock") {
+			t.Error("the batch's peer is not the one to be asked first")
+		}
+		time.Sleep(holdBatchFor)
+		expect("dock", Taken)
+		h.SetUnheard([]string{"bank", "mint", "port"})
+		expect("bank", Taken)
+		expect("mint", NoRoom)
+	})
+}

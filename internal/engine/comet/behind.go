@@ -30,7 +30,7 @@ func (n *node) searchTip() hindsight.Tip {
 		tip.Heads, tip.Registry = hindsight.HeadsIn(view), view.Registry()
 	}
 	if n.standsAlone() {
-		tip.CheckFence = n.offSite.keeper.CheckStart
+		tip.CheckFence, tip.IsAwaited = n.offSite.keeper.CheckStart, n.host.IsAwaited
 	}
 	return tip
 }

@@ -43,6 +43,8 @@ type Tip struct {
 	CheckFence func(ctx context.Context, height uint64) error
 	// Running says that the node has gone on already, and asks only to end a doubt.
 	Running bool
+	// IsAwaited, if set, reports whether a call waits for a peer's answer. Any goroutine may call it.
+	IsAwaited func(peer string) bool
 	watermark.Start
 }
 

@@ -28,7 +28,9 @@ type poll struct {
 	// reserves are those of each member that have not been needed.
 	reserves map[Witness][]Source
 	// queue has the open sources that wait for a turn, and unasked counts those that have never had one.
-	queue   []Source
+	queue []Source
+	// idlers are open too, and are in no hurry. They follow the queue.
+	idlers  idlers
 	unasked int
 	pace    *pace
 }
@@ -51,6 +53,7 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 	if p.pace == nil {
 		p.pace = newPace(len(due))
 	}
+	p.tip.sortByUse(due)
 	p.sendAll(due)
 }
 
@@ -99,7 +102,11 @@ func (p *poll) askOneAgain() {
 }
 
 func (p *poll) send(source Source) {
-	p.open[source.Name], p.queue = true, append(p.queue, source)
+	if p.open[source.Name] = true; p.tip.isIdler(source) {
+		p.idlers.waiting = append(p.idlers.waiting, source)
+	} else {
+		p.queue = append(p.queue, source)
+	}
 	if p.isFirst(source) {
 		p.unasked++
 	}
@@ -109,12 +116,13 @@ func (p *poll) isFirst(source Source) bool { return errors.Is(p.said[source.Name
 
 // dispatch makes the requests that have a turn, and reports whether one was a source's first.
 func (p *poll) dispatch() (first bool) {
-	for ; len(p.queue) > 0 && p.pace.begin(p.queue[0].Name); p.queue = p.queue[1:] {
+	for p.callIdlers(); len(p.queue) > 0 && p.pace.begin(p.queue[0].Name); p.callIdler() {
 		if p.isFirst(p.queue[0]) {
 			first, p.unasked = true, p.unasked-1
 		}
 		// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
 		go p.request(p.queue[0])
+		p.queue = p.queue[1:]
 	}
 	return first
 }

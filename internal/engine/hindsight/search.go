@@ -167,7 +167,8 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 					return err
 				}
 			}
-			if doubts = found.Doubted != nil; !report(found) || len(found.Unknown) == 0 && settled {
+			doubts = found.Doubted != nil
+			if p.idlers.slow = doubts; !report(found) || len(found.Unknown) == 0 && settled {
 				return nil
 			}
 		}
@@ -196,6 +197,8 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 				p.askOneAgain()
 			}
 			again = time.After(p.retryAfter(time.Since(began), settled && !doubts))
+		case <-p.idlers.due:
+			p.idlers.due = nil
 		case <-shared:
 			overdue = true
 		case <-p.pace.lulled.C:

@@ -150,7 +150,7 @@ func (a *admission) wayTo(to contract.Address) way {
 func (a *admission) admit(
 	op *txn.Op, t *ticket, maxOpBytes int, now time.Time,
 ) (waits bool, refusal *ferryv1.Failure) {
-	switch doubted := a.unheard.refusal(op); {
+	switch doubted := a.unheard.refusal(op, 0, now); {
 	case a.outage != nil:
 		return false, a.outage
 	case doubted != nil:
@@ -163,7 +163,7 @@ func (a *admission) admit(
 		a.ledger.spilled++
 		return false, a.full
 	case t.peer != nil:
-		waits = a.mustWait(op, t, now)
+		waits = a.mustWait(op, t, now) || a.unheard.calleeOf(op) != ""
 		if refusal := a.backpressure(op, t, waits, now); refusal != nil {
 			return false, refusal
 		}

@@ -141,6 +141,14 @@ func (a *admission) advance(
 	w *waiter, now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure),
 ) bool {
 	call := request{timeoutOf(&w.op), now.Sub(w.since), a.atHome()}
+	if a.unheard.calleeOf(&w.op) != "" {
+		refusal := a.unheard.refusal(&w.op, call.waited, now)
+		if refusal != nil {
+			w.leave()
+			refuse(&w.ticket, refusal)
+		}
+		return refusal != nil
+	}
 	for _, l := range w.lines {
 		switch full := l.way().lacksRoom(call, now); {
 		case call.waited > max(call.timeout, a.limits.longWait()) && (full != nil || l.first() != w):

@@ -1900,7 +1900,9 @@ func (x *Timing) GetFresh() []string {
 }
 
 type InfoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the unheard peers for which the caller has calls. The node asks them before any others.
+	Awaited       []string `protobuf:"bytes,1,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,6 +1935,13 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
 	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *InfoRequest) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
 type InfoResponse struct {
@@ -4569,8 +4578,9 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05fresh\x18\x04 \x03(\tR\x05fresh\x1aA\n" +
 	"\x13AnsweredUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\r\n" +
-	"\vInfoRequest\"\x8f\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"'\n" +
+	"\vInfoRequest\x12\x18\n" +
+	"\aawaited\x18\x01 \x03(\tR\aawaited\"\x8f\x04\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\tR\x06engine\x12\x16\n" +
