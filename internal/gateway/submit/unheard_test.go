@@ -15,7 +15,7 @@ func TestACallWaitsForAnUnheardPeerWhileTheNodesAreHearingOthers(t *testing.T) {
 	}
 	expect := func(held, refused int) {
 		if t.Helper(); len(m.held) != held || m.refused["app"] != refused {
-			t.Fatalf("%d calls have gone, and %d are refused, the last with %v", len(m.held), m.refused["app"], m.refusal)
+			t.Fatalf("%d have gone and %d are refused, last with %v", len(m.held), m.refused["app"], m.refusal)
 		}
 	}
 	pass(0, "down", "slow")
