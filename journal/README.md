@@ -265,3 +265,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [a-compiler-that-errs](a-compiler-that-errs.md): seven faults of the WebAssembly compiler, the detours around them, and why rules 7 keep them.
 - [liars-in-a-deal](liars-in-a-deal.md): why only contracts can match a deal's payloads, and what withstanding two liars would take.
 - [hub-turn](hub-turn.md): why a hub on slow hosts left its cores idle, how its nodes now run one block during the last one's copy, and why turns do not overlap.
+- [needed-slow-node](needed-slow-node.md): why a member of four halted for seconds when one node stopped and another had a slow disk, and which syncs it now does without.

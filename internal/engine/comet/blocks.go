@@ -26,6 +26,8 @@ type blocks struct {
 	// owed is the record for the store's log, or nil, and owedSince when it was attested, or zero.
 	owed      *ledgerv1.Block
 	owedSince time.Time
+	// unsigned says that it was attested without this node, which will now never sign it.
+	unsigned bool
 	// storing includes preparing.
 	storing, preparing sync.WaitGroup
 	// attested is the last record that has its attestation, and signed the last height that may be signed.
@@ -47,6 +49,7 @@ func (b *blocks) Block(height uint64) (*ledgerv1.Block, error) {
 // owe takes the record of the block after the store's, with the note that stands in for its attestation.
 func (b *blocks) owe(record *ledgerv1.Block) {
 	b.owed, b.owedSince = catchup.Alias(record), time.Now().Add(attestedWithin)
+	b.unsigned = false
 	b.signed.Store(record.GetHeight())
 }
 
@@ -75,26 +78,40 @@ func (b *blocks) attest(record *ledgerv1.Block) error {
 	return b.Attest(record)
 }
 
-// begin starts to store the block that is owed, if there is one, once first has returned. Its draft must be sealed.
-func (b *blocks) begin(first func() error) {
-	record, finished := b.owed, b.attested.Load()
+// begin starts to store the block that is owed, if there is one, and to sync its mark. Its draft must be sealed.
+//
+// A signature's mark is synced first, since nothing stands in for it once the block is stored. Any other block is
+// stored meanwhile, like one that is copied from a peer. A node with a slow disk then has a sync less to wait for in
+// each block that it is behind with. See journal/needed-slow-node.md.
+func (b *blocks) begin(syncMark func() error) {
+	record, finished, unsigned := b.owed, b.attested.Load(), b.unsigned
 	if record == nil {
 		return
 	}
 	b.owed, b.owedSince = nil, time.Time{}
+	isMarked := sync.OnceValue(func() bool { return b.succeeds(syncMark()) })
+	if unsigned {
+		b.storing.Go(func() { isMarked() })
+	}
 	b.storing.Go(func() {
 		wake.Deepen()
-		err := first()
-		b.preparing.Wait()
-		if err == nil && finished.GetHeight() == record.GetHeight() {
-			err = b.CommitAttested(record, finished)
-		} else if err == nil {
-			err = b.Commit(record)
+		if !unsigned && !isMarked() {
+			return
 		}
-		if err != nil {
-			b.Fail(err)
+		if b.preparing.Wait(); finished.GetHeight() == record.GetHeight() {
+			b.succeeds(b.CommitAttested(record, finished))
+		} else {
+			b.succeeds(b.Commit(record))
 		}
 	})
+}
+
+// succeeds stops the store at an error.
+func (b *blocks) succeeds(err error) bool {
+	if err != nil {
+		b.Fail(err)
+	}
+	return err == nil
 }
 
 // await returns once the block that was begun is stored.

@@ -193,6 +193,7 @@ func (c *chain) mark(block *unattested) error {
 	mark := watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment}
 	// The decision stands in for the mark until both are flushed, and peers do if the data is lost meanwhile.
 	if c.disk.store.owed != nil && len(c.cfg.nodes()) > 1 {
+		c.disk.store.unsigned = block.attestation != nil && !block.secured
 		return c.disk.watermark.Stage(mark)
 	}
 	return c.disk.watermark.Advance(mark)

@@ -27,7 +27,8 @@ func (n *Node) outlook() *Outlook {
 	view.Held = max(b.longestHold, n.strain)
 	ready := n.others(func(p *peer) bool { return isSigning(p) && p.Height >= b.Height-1 })
 	nearly := n.others(func(p *peer) bool { return isSigning(p) && p.Height == b.Height-2 })
-	audible := n.others(func(p *peer) bool { return isSigning(p) && (!p.silent || n.strain > 0) })
+	waitsForAll := n.strain > 0 || n.spareSeats() <= 0
+	audible := n.others(func(p *peer) bool { return isSigning(p) && (!p.silent || waitsForAll) })
 	for turn, late := range n.latecomers() {
 		ready[turn], nearly[turn] = ready[turn] && !late, nearly[turn] && !late
 	}

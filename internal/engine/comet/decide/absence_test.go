@@ -113,6 +113,19 @@ func TestSilenceIsJudgedOnlyWhileAProposalIsOwed(t *testing.T) {
 	}
 }
 
+func TestASilentProposerIsWaitedForIfNoQuorumCanSkipItsRound(t *testing.T) {
+	n := watcher()
+	n.SetSilent(0, true)
+	n.Lose(4)
+	if absent := n.absent(); !slices.Equal(absent, []Address{"b", "f"}) {
+		t.Errorf("with a seat to spare, %q are absent", absent)
+	}
+	n.Lose(5)
+	if absent := n.absent(); !slices.Equal(absent, []Address{"f", "g"}) {
+		t.Errorf("with none to spare, %q are absent", absent)
+	}
+}
+
 func TestASilentProposerIsAbsentAndHasMissedOnlyIfThatTookLongToFind(t *testing.T) {
 	for waited, misses := range map[time.Duration]int{100 * time.Millisecond: 0, 2 * time.Second: 1} {
 		n := watcher()

@@ -53,17 +53,20 @@ func (s Seats) QuorumHeight(of func(peer int) int64) int64 {
 }
 
 // latecomers marks, by their turns, the validators that are not worth waiting for as proposers. It marks none if more
-// say that they are late than a quorum can do without.
+// say that they are late than a quorum can do without. Their rounds could then be skipped only with their own votes.
 func (n *Node) latecomers() []bool {
 	late := n.others(func(p *peer) bool { return p.connected && p.Late })
 	if own, seated := n.turnOf[n.self]; seated {
 		late[own] = n.facts.Late
 	}
-	if marked(late) > quorum.Faulty(len(late)) {
+	if marked(late) > n.spareSeats() {
 		clear(late)
 	}
 	return late
 }
+
+// spareSeats is how many of the validators that sign a quorum can do without.
+func (n *Node) spareSeats() int { return n.selves() + n.signers - quorum.Threshold(len(n.turns)) }
 
 // noteRun takes the time that the last block took to run. One pause of the process is not to pass for a slow node.
 func (s *standing) noteRun(took time.Duration) { s.runsIn, s.lastRun = min(took, s.lastRun), took }

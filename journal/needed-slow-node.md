@@ -1,0 +1,21 @@
+# When a ledger needs its slow node
+
+## The problem
+
+In a trial of `instant` at full size, about 1,000 of 12,780 late calls belonged to members of four validators, while one was being restarted and another was on a host with 55 to 70% stolen. That host's disk was busy 60 to 94% of the time.
+The first block after the stop took 1.6 to 1.9 s, and the next ones up to 1 s each.
+
+I first took it for the stolen time. But those blocks are small, and run in milliseconds. Making each sync of one node take 65 ms on average shows the same on one machine, with no time stolen. `experiments/turn/needed.toml` is that trial, and `timeline.patch` has the slow syncs.
+
+## The causes
+
+1. **The slow node was seconds behind before it was needed.** It took three syncs in turn for each block: the watermark, the log, and the next decision. That is as long as the interval, so it never made up a delay. It copies only once it is 16 blocks behind, or slow to run them.
+2. **It was passed over as a proposer, although it was needed to skip its own round.** It stays [late](staying-level.md) for 4 s, which is about as long as a restart takes. Its own round costs it two syncs, and the next one six.
+
+## What changed
+
+| Change | Saves |
+|---|---|
+| A block that the others attested first is stored while its watermark is synced. The node never signs it, so a crash leaves what copying that block from a peer would. | One sync of three, in each block that a node is behind with. |
+| A late or silent proposer is waited for if the validators that sign have no seat to spare. | Four syncs at one height in four, and a second skipped round where the two are neighbours. |
+| A precommit for nothing in round 0 does not sync the log. It makes no lock, and [every start skips that round](fresh-rounds.md). | One sync of six, when a stopped validator's turn is skipped. |
