@@ -53,6 +53,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [kept-pairs](kept-pairs.md): a copy that is taken up by slow calls keeps their pairs, and its others move on.
 - [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [who-times-a-call](who-times-a-call.md): the one rule by which a worker's call stalls.
+- [giving-up](giving-up.md): why some of a worker's calls end before their deadlines, and what it costs to let them wait.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
@@ -141,6 +142,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
 - [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [shards](shards.md): a large block as erasure-coded shards without its transactions, and what too few of them prove.
+- [quick-restores](quick-restores.md): the syncs, copies and openings of a store that a restore did not need.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
