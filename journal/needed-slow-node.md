@@ -18,4 +18,9 @@ I first took it for the stolen time. But those blocks are small, and run in mill
 |---|---|
 | A block that the others attested first is stored while its watermark is synced. The node never signs it, so a crash leaves what copying that block from a peer would. | One sync of three, in each block that a node is behind with. |
 | A late or silent proposer is waited for if the validators that sign have no seat to spare. | Four syncs at one height in four, and a second skipped round where the two are neighbours. |
-| A precommit for nothing in round 0 does not sync the log. It makes no lock, and [every start skips that round](fresh-rounds.md). | One sync of six, when a stopped validator's turn is skipped. |
+
+## What was not done
+
+- **No sync before a precommit for nothing in round 0.** It makes no lock, so that is safe, and saves one sync of six when a stopped validator's turn is skipped. But that sync is how a new machine learns how long to wait for the next proposer's, and `TestAValidatorWithASlowDiskWaitsForTheProposersSyncs` failed without it.
+- **Syncing a decision while the block before is stored.** It would save another sync. But a stopped node could then hold two decided blocks that are not stored, and a restore runs only one.
+- **Storing a signed block beside its watermark.** The mark of a signature must outlast the loss of the data, so that order stays.

@@ -175,7 +175,7 @@ func (s *Signer) LastVotes(ctx context.Context, height int64) (votes []decide.Vo
 }
 
 // voter is the signer as CometBFT sees it. It signs only once all that led to the signature is on the disk. The
-// exceptions are those of round 0 but a precommit for a block: no lock can precede them, and none makes one.
+// exceptions are the proposal and the prevote of round 0: no lock can precede them, and neither makes one.
 type voter struct {
 	*Machine
 	log *logWriter
@@ -187,8 +187,7 @@ func (v voter) GetPubKey() (crypto.PubKey, error) {
 
 // SignVote gives the vote to the driver as soon as it is signed.
 func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {
-	locks := vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
-	if err := v.syncIf(vote.Round > 0 || locks); err != nil {
+	if err := v.syncIf(vote.Round > 0 || vote.Type == cmtproto.PrecommitType); err != nil {
 		return err
 	}
 	signed, err := v.signer.signVote(v.ctx, vote)

@@ -70,30 +70,3 @@ func TestOnlyADamagedRecordOfVotesIsToBeDeleted(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALockOrALaterRoundWaitsForTheLog(t *testing.T) {
-	c := newCouncil(4)
-	self := c.Turns[0]
-	for _, test := range []struct {
-		at     decide.Step
-		block  decide.BlockID
-		synced bool
-	}{
-		{step(10, 0, decide.Prevote), someBlock("one"), false},
-		{step(10, 0, decide.Precommit), decide.BlockID{}, false},
-		{step(10, 0, decide.Precommit), someBlock("one"), true},
-		{step(10, 1, decide.Prevote), decide.BlockID{}, true},
-		{step(10, 1, decide.Precommit), decide.BlockID{}, true},
-	} {
-		log := new(memoryLog)
-		v := voter{
-			&Machine{Outputs: make(chan any, 1), signer: c.signer(t, t.TempDir(), self), ctx: t.Context()},
-			must(openLog(log, c.Epoch, 10)),
-		}
-		err := errors.Join(v.log.Write(endOfRound(10, 0)),
-			v.SignVote("", cometVote(c.vote(self, test.at, test.block)).ToProto()))
-		if synced := len(log.written) > 0; err != nil || synced != test.synced {
-			t.Errorf("%+v gave %v, and the log has %d bytes", test, err, len(log.written))
-		}
-	}
-}
