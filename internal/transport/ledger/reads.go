@@ -51,7 +51,7 @@ func (r reading[Request, Response]) all(ctx context.Context, c *Client, request 
 		},
 		alike: func(a, b Response) bool {
 			if r.alike == nil {
-				return proto.Equal(a, b)
+				return equal(a, b)
 			}
 			return (r.anyHeight || a.GetHeight() == b.GetHeight()) && r.alike(a, b)
 		},
