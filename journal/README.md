@@ -132,6 +132,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [what-a-store-must-do](what-a-store-must-do.md): conditional writes, the probes, pruning and a slow archive.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
+- [flat-profile](flat-profile.md): what the fixes since 0.7.0 cost, and why a call stays dear.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
