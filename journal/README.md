@@ -53,6 +53,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [kept-pairs](kept-pairs.md): a copy that is taken up by slow calls keeps their pairs, and its others move on.
 - [failing-machines](failing-machines.md): a copy that outlives its gateway names it, and its neighbours lose their pairs at once.
 - [who-times-a-call](who-times-a-call.md): the one rule by which a worker's call stalls.
+- [giving-up](giving-up.md): why some of a worker's calls end before their deadlines, and what it costs to let them wait.
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
@@ -132,6 +133,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [what-a-store-must-do](what-a-store-must-do.md): conditional writes, the probes, pruning and a slow archive.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
+- [flat-profile](flat-profile.md): what the fixes since 0.7.0 cost, and why a call stays dear.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
@@ -266,3 +268,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [a-compiler-that-errs](a-compiler-that-errs.md): seven faults of the WebAssembly compiler, the detours around them, and why rules 7 keep them.
 - [liars-in-a-deal](liars-in-a-deal.md): why only contracts can match a deal's payloads, and what withstanding two liars would take.
 - [hub-turn](hub-turn.md): why a hub on slow hosts left its cores idle, how its nodes now run one block during the last one's copy, and why turns do not overlap.
+- [needed-slow-node](needed-slow-node.md): why a member of four halted for seconds when one node stopped and another had a slow disk, and which syncs it now does without.
