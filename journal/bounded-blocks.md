@@ -35,7 +35,7 @@ Full blocks are all of one size, so they cannot show whether *F* or *c* has chan
 | A Kalman filter, which takes a surprise mostly for *c* | I expected the smaller blocks that follow to show the truth. They did not: after *F* rose it carried 0.4 MB/s of 33, and after *F* fell its turns stayed at 1 to 3 s. |
 | Light and heavy blocks, fitted together | Old light blocks were larger than new heavy ones. Once *c* came to zero, and turns grew to 46 s. |
 | The same, dropping light blocks that are no longer light | It dropped the new evidence and kept the old. |
-| **Each light block gives an *F* at once, and a full ledger makes one when it must** | Within half of the aimed turn, and over two thirds of its rate, in all 2,160 cases. |
+| **Each light block gives an *F* at once, and a full ledger makes one when it must** | In all 2,160 cases its median turn was under 1.5 times the aim, and its rate over two thirds. |
 
 At first every 17th block of a full ledger was light, and one after each slow turn. That wasted most of a slot on `one-pair-comet`, and on starved cores every fourth block was light.
 
@@ -54,6 +54,18 @@ The first row is `full-hub`, and the others a shorter copy with a quiet member a
 The third row gained no rate, because the gauge took its long turns for surprises.
 
 With the same burst from the hub's own app, other routes' notices took 4.2 s, and 1.9 once the gateway was told its room.
+
+With shards a hub is so much quicker that the bound gains little on this machine. In `hub-burst` one route brings 270 MB in 2 s. The builds ran in turn, with seeds 121 to 123.
+
+| | No bound | Bounded |
+|---|---|---|
+| Other routes' events: p99.9, s | 1.27, 1.12, 1.09 | 1.07, 1.09, 1.16 |
+| Their notices | 1.55, 1.50, 1.43 | 1.10, 1.33, 1.27 |
+| The burst | 2.7, 2.7, 2.7 | **4.6, 4.6, 4.7** |
+| All calls within 2.5 s | 88, 93, 91% | **73, 73, 73%** |
+| Refused | 3,613, 1,070, 2,450 | 4,526, 2,892, 2,226 |
+
+The burst's last 3 s had blocks of about 9 MB and 140 ms, so the room was not their limit. My guess is that late acks had moved the rest to the source's outboxes, which seal 32 MB a second.
 
 ## What it costs
 
