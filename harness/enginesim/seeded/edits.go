@@ -65,7 +65,7 @@ func Edits(goRoot, module string) []overlay.Edit {
 		after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "return time_runtimeNano()"),
 
 		// A handler takes simulated time by sleeping, whatever its real thread does meanwhile.
-		{File: thread, Old: "return time.Duration(used.Nano())", New: "return 0"},
+		{File: thread, Old: "cpuTime() time.Duration {", New: "cpuTime() time.Duration { return 0;"},
 		{File: thread, Old: "return int64(usage.Nivcsw)", New: "return 0"},
 		{File: thread, Old: "heldUp() bool {", New: "heldUp() bool { return false;"},
 
