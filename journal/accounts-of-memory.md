@@ -90,11 +90,12 @@ Each cell is one run's peak resident MiB, with about 60 of the program's own pag
 | Shares, and [a charge for each stream's backlog](../experiments/memory); 512 | 410 | 479 | **610**, 474, 472 | 478, **866, 518** |
 | Shares, resets, a brake on input and wider margins; 512 | 346 | 438, 435 | 459, 451 | 438, **536** |
 | **The same; 1,024** | 658 | 799 | 839 | 889, 791, 798, 847 |
+| The same, for five minutes in all | 758 | 808 | 903 | 952 |
 
 So 512 MiB is still too little for all at once, and the chart requests 1 GiB. A sound batch of 5 KB calls at full speed takes 330 MiB too.
 
 Two guesses were wrong. I thought that a reset after each collection would be soon enough, but a hundred connections fill their windows within one. I then thought that a stream could be charged for its backlog.
 But a connection's reader runs ahead of handlers that have yet to be scheduled, and 278 MB of that run's heap was such data. Only the socket is ahead of that, so the brake is there.
 
-**CPU is not shared out.** Beside each single load, another token's calls never failed, and the slowest took 2.1 s. Beside all at once they took up to 9 s, and in two runs of five one was `UNAVAILABLE`, since the gateway had fallen behind its ledger.
+**CPU is not shared out.** Beside each single load, another token's calls never failed, and the slowest took 8.2 s. Beside all at once they took up to 10 s. In three runs of five some were `UNAVAILABLE`, since the gateway had fallen behind its ledger or a handshake had timed out.
 The load had the same four cores, and that was not told apart from the gateway's own work. Half-sent requests, HTTP/1 and documents were not tried.
