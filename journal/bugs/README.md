@@ -23,6 +23,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-change-on-a-full-disk](admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
 - [admin-command-under-sudo](admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
 - [admin-show-forgets-a-final-change](admin-show-forgets-a-final-change.md): A command believed a liar and a node that was cut off.
+- [admission-refuses-sound-calls-and-saves-doomed-ones](admission-refuses-sound-calls-and-saves-doomed-ones.md): Admission refused sound calls, and saved doomed ones.
 - [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
 - [alerts-page-for-old-calls](alerts-page-for-old-calls.md): A restart or a missed scrape paged for old or quick calls.
 - [already-so-beside-a-contrary-change](already-so-beside-a-contrary-change.md): Commands said "already so" while a contrary change waited.
