@@ -100,6 +100,8 @@ Calls mostly wait for the next block. The last ledger serves the hot pair, and 9
 
 I found the last two by reading, after the rule had landed. Each has a test that failed.
 
+I also tried [shortening an overloaded queue gradually](../experiments/admission/README.md). In the model a flood of 12 s then had 9,296 calls refused and not 11,418, but refusals outlasted a flood by up to 8.8 s and not 0.2.
+
 ## Traced
 
 - **A starved gateway shed the longest lines, whichever peer they called, and could name a limit of 0.** That was [the onset's rules](../experiments/overload/README.md#rules-for-a-floods-onset), which `2622f679` took out before 0.7.0. An overloaded peer now has only its own lines shed.
