@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 
@@ -29,9 +30,21 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 		return err
 	}
 	atLeast = max(atLeast, s.config.Generation.Height)
-	for more := s.store.Height() < found.tips[source].GetCommitted(); more; {
+	reading, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	begin := func(first uint64) func() (*catchupv1.ReadChangesResponse, error) {
+		return ahead(&running, func() (*catchupv1.ReadChangesResponse, error) {
+			return readChanges(reading, source, first)
+		})
+	}
+	if s.store.Height() >= found.tips[source].GetCommitted() {
+		return nil
+	}
+	for await := begin(s.store.Height() + 1); await != nil; {
 		first := s.store.Height() + 1
-		response, err := readChanges(ctx, source, first)
+		response, err := await()
 		if err != nil {
 			return err
 		}
@@ -46,12 +59,22 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 		if taken == 0 {
 			return nil
 		}
+		// A slow machine waits about as long for the link as for the disk, so the next blocks come meanwhile.
+		if await = nil; taken == len(changes) && first+uint64(taken) <= response.GetCommitted() {
+			await = begin(first + uint64(taken))
+		}
 		if err := s.take(ctx, source, found, proved, changes[:taken], attested); err != nil {
 			return fmt.Errorf("node %s: %w", source.name, err)
 		}
-		more = taken == len(changes) && s.store.Height() < response.GetCommitted()
 	}
 	return nil
+}
+
+// ahead starts a read, and returns what awaits it.
+func ahead[T any](running *sync.WaitGroup, read func() (T, error)) (await func() (T, error)) {
+	await = sync.OnceValues(read)
+	running.Go(func() { _, _ = await() })
+	return await
 }
 
 func readChanges(ctx context.Context, source *link, first uint64) (*catchupv1.ReadChangesResponse, error) {
@@ -154,6 +177,9 @@ func (s *session) take(
 		if err := s.commit(previous, change, Note(root, before), i < attested); err != nil {
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}
+		if i < attested {
+			s.taken = records[i]
+		}
 		before, previous = records[i], event.CommitmentOf(records[i])
 		if root, err = RootAfter(before, root); err != nil {
 			return err
@@ -164,7 +190,9 @@ func (s *session) take(
 
 // lastRecord is nil for an empty store.
 func (s *session) lastRecord() (record *ledgerv1.Block, err error) {
-	if height := s.store.Height(); height > 0 {
+	if height := s.store.Height(); height == s.taken.GetHeight() {
+		record = s.taken
+	} else if height > 0 {
 		record, err = s.record(height)
 	}
 	return record, err

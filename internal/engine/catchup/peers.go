@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
@@ -56,6 +57,8 @@ type session struct {
 	set       light.Set
 	links     []*link
 	witnesses int
+	// taken is the last attested block that it has committed, or nil. That spares reading it back from the disk.
+	taken *ledgerv1.Block
 }
 
 // dial does no I/O.

@@ -209,13 +209,12 @@ func (r *chunkReader) read(source *link, from []byte) (*catchupv1.ReadStateRespo
 }
 
 func (r *chunkReader) start(source *link, from []byte) {
-	await := sync.OnceValues(func() (*catchupv1.ReadStateResponse, error) {
+	r.source, r.from = source, from
+	r.await = ahead(&r.running, func() (*catchupv1.ReadStateResponse, error) {
 		return askInTurn(r.ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadStateResponse, error) {
 			return peer.ReadState(ctx, &catchupv1.ReadStateRequest{Height: r.height, From: from})
 		})
 	})
-	r.source, r.from, r.await = source, from, await
-	r.running.Go(func() { _, _ = await() })
 }
 
 // chunk returns one that enough peers agree on.
