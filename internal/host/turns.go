@@ -1,10 +1,12 @@
 package host
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/room"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -20,6 +22,8 @@ type turns struct {
 
 // Turned reports that a block has just been attested.
 func (h *Host) Turned(record *ledgerv1.Block) {
+	var behind float64
+	h.intake.with(func(pool *mempool.Pool) { behind = pool.Behind() })
 	t, now := &h.turns, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -30,6 +34,7 @@ func (h *Host) Turned(record *ledgerv1.Block) {
 		t.gauge.Learn(record.GetHeight(), h.interval(), work, turn)
 	}
 	t.ended = now
+	t.gauge.SetBehind(behind)
 }
 
 // FillBounded is Fill within the room of the block at a height.
@@ -56,4 +61,15 @@ func (h *Host) room() int {
 		return 0
 	}
 	return h.turns.gauge.Room(h.interval())
+}
+
+// hasCapacity reports whether nothing but its room would have kept the last block from being twice as large.
+func (h *Host) hasCapacity() bool {
+	last := h.chain.latest.Load()
+	if last == nil {
+		return false
+	}
+	limits := h.limitsAfter(last)
+	steps := min(limits.BlockSteps, cmp.Or(h.budget.allowed(), limits.BlockSteps))
+	return 2*int(last.block.GetSteps()) < steps && 2*int(last.block.GetTransactionBytes()) < limits.BlockBytes
 }
