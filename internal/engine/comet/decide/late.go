@@ -18,8 +18,9 @@ const (
 	mostOwed = time.Second
 
 	// A node that is leastCopied blocks behind copies their writes, if that spares it running them for copyCosts.
+	// That is about what a slow node takes to leave off and to begin again, with an empty mempool.
 	leastCopied = 3
-	copyCosts   = 400 * time.Millisecond
+	copyCosts   = 1500 * time.Millisecond
 )
 
 // Lateness is a node's account of the time for which it has been behind. The zero value is of one that has not.
