@@ -49,8 +49,10 @@ At full size, a power cut of all 300 members then had 500,000 calls refused, for
 |---|---|
 | Ask the busiest peers first, and their retries before any stranger | A member calls about an eighth of the others. |
 | Ask the rest at 25 a second, and at once if a call waits for one | Members that had finished would otherwise keep the processors from the hubs. |
-| A call waits unsaved at its gateway | It costs none of its timeout. After 10 s with no further answer, the rest are down. |
+| A call waits unsaved at its gateway | It costs none of its timeout. After 20 s with no further answer, the rest are down. Ten were too few on a starved machine. |
 | A proposer leaves out, for 3 s, a batch for a peer that it has not heard | A gateway goes by its quickest nodes, and a slower one's block refused the call. |
+
+The first run showed a node whose list grew again. A warm start that called off its search began the doubt's search twice, which doubled its requests. Reading that showed a hole too: among many members, a node that restarted in doubt asked only its share of a peer's nodes, and counted the others as answers. `TestANodeInDoubtTakesNoUnaskedNodeForAnAnswer` has that.
 
 A peer's own deliveries were not taken for its answer, since only a clock would tell that one was sealed after the boot. Nor were siblings' words, which would need each node's list in its reports.
 

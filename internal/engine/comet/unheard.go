@@ -10,6 +10,8 @@ import (
 type doubt struct {
 	// watched says that a search which has let the node go on is still asking them.
 	watched bool
+	// asking says that a warm start has begun its own, which nothing calls off.
+	asking bool
 	// raised says that the host has been given some.
 	raised bool
 	// fewer, if set, is to take the host's list's place once no later block is known.
@@ -23,11 +25,12 @@ func (n *node) followDoubt() {
 		n.doubt.fewer = nil
 		n.host.SetUnheard(*fewer)
 	}
-	if n.hasBegun || n.doubt.watched || !n.standsAlone() || !n.core.HasStarted() || !n.anyDoubts() {
+	if n.hasBegun || n.doubt.watched || n.doubt.asking || !n.standsAlone() ||
+		!n.core.HasStarted() || !n.anyDoubts() {
 		return
 	}
 	tip := n.searchTip()
-	tip.Running, n.doubt.watched = true, true
+	tip.Running, n.doubt.asking = true, true
 	n.host.SetUnheard(slices.Sorted(maps.Keys(tip.Heads)))
 	n.runSearch(n.ctx, tip)
 }
@@ -43,7 +46,7 @@ func (n *node) anyDoubts() bool {
 
 // takeDoubt takes the peers that a search lacks when it lets the node go on.
 func (n *node) takeDoubt(unheard []string) {
-	if !n.doubt.watched {
+	if !n.doubt.watched && !n.doubt.asking {
 		n.doubt = doubt{watched: true, raised: unheard != nil}
 		n.host.SetUnheard(unheard)
 	}

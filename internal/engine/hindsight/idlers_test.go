@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
@@ -49,6 +50,23 @@ func TestAColdStartHearsThePeersThatItCallsFirstAndLeavesTheProcessorsFree(t *te
 			heard[newlyCalled] > 11*time.Second || last < 30*time.Second || last > time.Minute {
 			n.t.Errorf("it heard its least used peer after %v, a new one after %v, and %d after %v",
 				heard[strconv.Itoa(members-used)], heard[newlyCalled], len(heard), last)
+		}
+	})
+}
+
+// A start that is not cold shares out each member's nodes, and counts those of the other shares as answers.
+func TestANodeInDoubtTakesNoUnaskedNodeForAnAnswer(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.CheckFence = func(context.Context, uint64) error { return nil }
+		n.tip.Continuity, n.tip.Running, n.tip.Heads = watermark.Unbroken, true, map[string]uint64{"hung": 1}
+		sources := append(cast("archive+"), new(crowd).sources(showing("", 0))...)
+		for i := range 4 {
+			hung := of("hung", 3, showing(fmt.Sprint("hung ", i), never))
+			hung.Reserve = i > 0
+			sources = append(sources, hung)
+		}
+		if found, _ := n.start(sources...); !slices.Equal(found.Doubted, []string{"hung"}) {
+			t.Errorf("it doubts %q", found.Doubted)
 		}
 	})
 }

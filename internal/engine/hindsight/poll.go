@@ -16,7 +16,9 @@ type poll struct {
 	tip     Tip
 	replies chan reply
 	sources []Source
-	turn    int
+	// doubting says that the node ends a doubt by its own answers. A reserve that it has not asked would pass for one.
+	doubting bool
+	turn     int
 	// said is nil for each source that has answered, and otherwise has its last failure.
 	said map[string]error
 	// open has the sources whose replies are outstanding.
@@ -40,7 +42,7 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 	p.sources = sources
 	var due []Source
 	clear(p.reserves)
-	sparing := len(sources) > fewSources && !p.tip.IsCold()
+	sparing := len(sources) > fewSources && !p.tip.IsCold() && !p.doubting
 	for _, source := range sources {
 		switch why, asked := p.said[source.Name]; {
 		case asked && (why == nil || p.open[source.Name]):

@@ -138,7 +138,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	p := &poll{
 		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
-		reserves: map[Witness][]Source{},
+		reserves: map[Witness][]Source{}, doubting: tip.Running || s.IsInDoubt(),
 	}
 	p.ask(s.sourcesFor(tip), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))

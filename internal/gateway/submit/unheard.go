@@ -12,7 +12,7 @@ import (
 const (
 	retryUnheardAfter = 5 * time.Second
 	// Once the nodes have heard no further peer for so long, the rest are taken to be down, and no call waits for them.
-	unheardPatience = 10 * time.Second
+	unheardPatience = 20 * time.Second
 )
 
 // unheard has the peers that may have seen calls which the ledger has lost. A new call to one could get such a call's
