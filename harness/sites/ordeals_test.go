@@ -234,9 +234,10 @@ func (o *ordeal) settle() {
 	// With the survivor away, only the stop in the bucket keeps these from running the refunded call.
 	o.Stop("bank.node0")
 	for _, m := range o.machines {
+		o.Must(os.Truncate(m.Layout.Log(m.node), 0))
 		m.Start()
 	}
-	o.until("every node has found the stop", func() bool {
-		return !slices.ContainsFunc(o.machines, func(m *machine) bool { return !m.hasLogged(offsite.ErrStopped.Error()) })
-	})
+	for _, m := range o.machines {
+		o.until(m.node+" has found the stop", func() bool { return m.hasLogged(offsite.ErrStopped.Error()) })
+	}
 }
