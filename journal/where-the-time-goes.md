@@ -376,3 +376,8 @@ So the copy is still the largest part, at 28 ms a MB beyond a small one's 60, al
 
 Since the third table a hub [copies shards](shards.md), [bounds its blocks](bounded-blocks.md), [runs more of a block before its cut](hub-turn.md), and [does without a slow node](staying-level.md). On one machine it carries 40 MB/s.
 **Does the cut-off now meet the target among 300 members, where some hosts are slow and the links are long, and if not, what is last?** One machine has neither, and holds an eighth of the members. That takes the third trial's 88 hosts.
+
+## The fifth question
+
+Since then a gateway's window follows its ledger's room, calls wait unsaved at their source, gateways time workers' calls, and a cold start asks its busiest peers first.
+**Do the manifest and the power cut now pass at full size? And does the target hold with a hub that clears payments across an ocean of 400 ms?** Both rest on slow hosts and long links, so they take the same 88 hosts.
