@@ -34,7 +34,9 @@ That also closed a hole which nobody had listed: the replay ends before such a t
 
 The trigger first ran just after that block, as an outcome's does after its own, so the place is as good as any other event's. Before each event, a replay now looks up every row that has no known call: at first all of the outbox, and then those that code has made again. It keeps one snapshot of what it has looked at, where the first fix marked each row and crowded out its own look-ups.
 
-The storm passed with two seeds: 12 and 11 restores, and 14,089 calls with nothing wrong. So did both scripts that had undone the first fix. The cost is that a replay beside 150,000 unsent rows took 32 s on four busy cores, against 2 s for 0.7.0 on another day. Each withdrawn key takes a few more bytes. A row that is cancelled out of turn can still be placed late, behind an earlier row of its pair that was withdrawn after it.
+The storm passed with two seeds: 12 and 11 restores, and 14,089 calls with nothing wrong. So did both scripts that had undone the first fix. A third seed failed: nine refused rows were still unanswered after its 100 s, with no stray or problem. A pair's refused rows leave one at a time, and none leaves in a replay, so the storm builds a backlog. Given longer, that seed drained in 80 s with its books right, against 15 s with no restore. That slowness is not mended.
+
+The cost is that a replay beside 150,000 unsent rows took 32 s on four busy cores, against 2 s for 0.7.0 on another day. Each withdrawn key takes a few more bytes. A row that is cancelled out of turn can still be placed late, behind an earlier row of its pair that was withdrawn after it.
 
 **A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
 

@@ -52,6 +52,16 @@ At full size, a power cut of all 300 members then had 500,000 calls refused, for
 | A call waits unsaved at its gateway | It costs none of its timeout. After 20 s with no further answer, the rest are down. Ten were too few on a starved machine. |
 | A proposer leaves out, for 3 s, a batch for a peer that it has not heard | A gateway goes by its quickest nodes, and a slower one's block refused the call. |
 
+`scenarios/hubs-power-cut.toml` has 60 members. It ran once for each build, on 20 cores that other work and a busy disk shared, so only the refusals mean much. It was not run at full size.
+
+| Build | Calls refused, of 7,946 | Seconds until it had caught up |
+|---|---|---|
+| Before | 2,900 | 10.0 |
+| With those changes | 113 | 17.4 |
+| And with the next two | 155 | 9.8 |
+
+The rest are probably from proposers that were over 3 s behind their siblings, whose lists ended up to 3 s apart. That was not traced.
+
 The first run showed a node whose list grew again. A warm start that called off its search began the doubt's search twice, which doubled its requests. Reading that showed a hole too: among many members, a node that restarted in doubt asked only its share of a peer's nodes, and counted the others as answers. `TestANodeInDoubtTakesNoUnaskedNodeForAnAnswer` has that.
 
 A peer's own deliveries were not taken for its answer, since only a clock would tell that one was sealed after the boot. Nor were siblings' words, which would need each node's list in its reports.
