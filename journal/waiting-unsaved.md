@@ -46,6 +46,7 @@ Each figure is one run on a shared machine whose speed swings twofold. The old b
 |---|---|---|---|
 | `payment-run` on four cores, seeds 7101 to 7105 | 0, 0 in the first two | 0, 0 with seed 5204 | 0, 0 in all five |
 | Its p99.9 | 4.1 and 4.4 s | 3.9 s | 3.6 to 4.5 s |
+| The last build, seeds 7601 to 7605 | | | 0, 0 in all five. p99.9 was 3.3 to 3.6 s, and **12 s** in two where a crowded disk made blocks take up to 1.8 s. |
 | On three cores, seed 7203 | 388, 0 | 33, 0 | **427**, 0 |
 | On three cores, seed 7204 | 2,040, 0 | | **8,082**, 0 |
 | On two cores and a crowded disk, two seeds | 53,640, 15,614 | 60,109, 13,244 | 73,047, 5,257 |
@@ -62,7 +63,7 @@ At a quarter of their size, the brief's hot stall and relay loss refused nothing
 
 `flood-short` still refuses 1,560 calls 6 to 16 s after its flood, against 1,757. Its load is 18 s late by then, so the flood is still arriving. It ended 2,159 calls a second, `d3d813ff` 2,757, and the same tree with credit 2,023.
 
-`full-hub` on four cores, beside a build, had 53,923 calls refused in its last window. Its hub then saved a third of what it was offered. They were refused for the hub's own blocks, though they would have ended within their timeouts.
+`full-hub` refused nothing on 20 cores. On four, beside a build, it had 53,923 calls refused, nearly all in its last window. Its hub then saved a third of what it was offered. They were refused for the hub's own blocks, though they would have ended within their timeouts.
 That rule stays, since apps resend an unsaved call after 10 s at most, and [that takes a starved ledger's CPU](overload.md#starved-machines).
 
 ### Where a payment's time goes
