@@ -101,9 +101,9 @@ func (n *Node) KeepsParts(age time.Duration) bool {
 }
 
 // CutOf is when the ballot's block was cut, given the moment of its stamp. One with parts may have waited for the last
-// block's attestation since then.
+// block's attestation since then. A late node's own wait for that says nothing of the proposer's.
 func (n *Node) CutOf(stamped time.Time, parted bool) time.Time {
-	if !parted {
+	if !parted || n.facts.Late {
 		return stamped
 	}
 	return stamped.Add(min(max(0, n.ballot.opened.Sub(stamped)), oldestParts))

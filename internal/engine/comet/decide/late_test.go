@@ -46,3 +46,14 @@ func TestOnlyAQuorumOfOthersMakesANodeBehind(t *testing.T) {
 		t.Errorf("four of seven are said to be a quorum with block %d", got)
 	}
 }
+
+func TestALateNodeDoesNotDateACutByItsOwnDelay(t *testing.T) {
+	for late, want := range map[string]time.Duration{"tick": 300 * ms, "late": 0} {
+		s := new(script)
+		s.play("0 settled 9, unattested")
+		s.play("300 attested, " + late)
+		if got := s.node.CutOf(origin, true).Sub(origin); got != want {
+			t.Errorf("after %q, the cut is %v after the stamp", late, got)
+		}
+	}
+}
