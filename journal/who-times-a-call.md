@@ -26,11 +26,17 @@ Two things are worse at such a gateway under rules 8. A call that a worker leave
 ## What it costs
 
 A hung call frees its pair one block later than before, since the word must land. With streams that are cut every few seconds it takes two to three limits, and with cuts at the worst moments up to six.
+A sound call that is slow, and has four tries cut short, now stalls too: that seems to be why one of 6,095 did in a storm with logins of 5 s at most, and a call of 4.1 s under a limit of 5.
 On a ledger whose blocks are all full, a dead worker's calls stall after eight limits.
+
+In a flood that filled every block, with a limit of 10 s, the slowest call took 16.1 s both before and after. That run had one hung call.
+
+At 4,000 calls a second through workers, a call took 1.4% more CPU, which is from 0.9% less to 2.8% more in six runs side by side. The guess was the lock that each ballot took to hold its pair's clock. Without it, four more runs
+differed by under 0.6%. The rest was not traced. A held pair's record is about five bytes longer.
 
 ## The model
 
-`TestACallStallsOnlyIfItsServiceHoldsItForAWholeLimitW6` runs real streams against a real broker in simulated time. Its first 240 seeds found four faults, of which three were as old as the desk:
+`TestACallStallsOnlyIfItsServiceHoldsItForAWholeLimitW6` runs real streams against a real broker in simulated time. Its first 240 runs found four faults:
 
 - After two limits the desk forgot a run whose verdict had not come. If the stall was waiting for room, the next run was then timed while the worker was still at the hung one.
 - A run that hung in a round that was over kept the pair's earlier call from being offered again, and that call stalled. The run is now recalled.

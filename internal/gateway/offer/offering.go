@@ -56,32 +56,31 @@ func lastIndex(ballot *ferryv1.Ballot) (last uint64) {
 
 // receive sees a ballot as it arrives. It reports whether that answers this stream, and is void. A sign of life is void
 // if its pair has no call on offer, since a standby may bid only on the pair that a sign names.
-func (s *stream) receive(ballot *ferryv1.Ballot) (own, void bool) {
+func (s *stream) receive(ballot *ferryv1.Ballot) (o *offered, own, void bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from, name, last := callerOf(ballot.Pair), txn.NameOf(ballot.Round), lastIndex(ballot)
-	o := s.pairs[from]
-	if o != nil && name == s.shift.lastHeld {
+	if o = s.pairs[from]; o != nil && name == s.shift.lastHeld {
 		s.heard(o, ballot)
 	}
 	var h *handed
 	if s.desk != nil {
 		if s.desk.finishes(ballot) {
-			return true, true
+			return o, true, true
 		}
 		h, _ = s.desk.find(ballot)
 	}
 	if name != s.shift.Name() || !s.shift.begun {
 		// A stream gives up a shift only once the ledger has.
-		return h != nil, h != nil && last > 0
+		return o, h != nil, h != nil && last > 0
 	}
 	if s.desk != nil {
 		s.desk.hear(time.Now())
 	}
 	if len(ballot.Votes) == 0 {
-		return true, !o.isOnOffer()
+		return o, true, !o.isOnOffer()
 	}
-	return true, o != nil && last > 0 && (!s.serves(o) || ballot.Round < s.roundOf(o) || last <= o.decided)
+	return o, true, o != nil && last > 0 && (!s.serves(o) || ballot.Round < s.roundOf(o) || last <= o.decided)
 }
 
 // answered makes room for more offers, once one of the stream's own ballots is on its way to the ledger.

@@ -2,6 +2,7 @@ package offer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -19,7 +20,7 @@ const sweepsPerLimit = 8
 // timing is what a stream knows of the time that a pair's first call has taken.
 type timing struct {
 	// casting counts the worker's ballots that are in the gateway's hands, and refusedAt is when it last gave one back.
-	casting   int
+	casting   atomic.Int32
 	refusedAt time.Time
 	// Sweeps have found the round and call of waiting first, and outside the desk, since waitingSince.
 	waiting      [2]uint64
@@ -36,7 +37,7 @@ func (s *stream) held(h *handed, now time.Time) time.Duration {
 
 // hasStalled is the rule. It takes a call, and the time for which the worker has had it.
 func (s *stream) hasStalled(o *offered, index uint64, held time.Duration, now time.Time) bool {
-	return index == o.decided+1 && o.casting == 0 && min(held, now.Sub(o.refusedAt)) >= s.stallLimit
+	return index == o.decided+1 && o.casting.Load() == 0 && min(held, now.Sub(o.refusedAt)) >= s.stallLimit
 }
 
 // wordsOfSlowRuns returns what is due to be told of the calls in the worker's hands.
@@ -163,7 +164,7 @@ func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) []txn.Op {
 func (s *stream) leaving() []txn.Op {
 	ops := s.givingUp(func(h *handed) bool { return !s.desk.isGuess(h) })
 	for _, o := range s.pairs {
-		if s.timesCalls() && s.speaks() && s.waitsOutside(o) && o.isLeftOut() && o.casting == 0 {
+		if s.timesCalls() && s.speaks() && s.waitsOutside(o) && o.isLeftOut() && o.casting.Load() == 0 {
 			ops = append(ops, s.renewal(o, o.decided+1))
 		}
 	}
@@ -201,20 +202,26 @@ func (s *stream) excuse(span time.Duration) {
 	}
 }
 
-// takeBallot keeps a ballot's pair from stalling until done is called, with whether the gateway has refused the ballot.
-func (s *stream) takeBallot(ballot *ferryv1.Ballot) (done func(refused bool)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	o := s.pairs[callerOf(ballot.Pair)]
-	if o == nil {
-		return func(bool) {}
-	}
-	o.casting++
-	return func(refused bool) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if o.casting--; refused {
-			o.refusedAt = time.Now()
+// take keeps the pairs of a poll's votes from stalling, until letGo.
+func (p *poll) take() {
+	for _, own := range p.own {
+		if own.on != nil {
+			own.on.casting.Add(1)
 		}
+	}
+}
+
+// letGo is told whether the gateway has refused the votes.
+func (p *poll) letGo(refused bool) {
+	for _, own := range p.own {
+		if own.on == nil {
+			continue
+		}
+		if refused {
+			own.stream.mu.Lock()
+			own.on.refusedAt = time.Now()
+			own.stream.mu.Unlock()
+		}
+		own.on.casting.Add(-1)
 	}
 }

@@ -213,3 +213,20 @@ func TestVotesOfARoundThatIsOverTakeNoRoom(t *testing.T) {
 		o.announced++
 	}
 }
+
+func TestNoCallStallsWhileTheGatewayHasAVoteOnItsPairW6(t *testing.T) {
+	s, o := bidder(t)
+	defer s.offering.add(s)()
+	var p poll
+	ballot := &ferryv1.Ballot{Pair: s.pairOf(o), Round: s.roundOf(o), Votes: []*ferryv1.Vote{{Index: 1}}}
+	if failure := s.addBallot(&p, s.service, ballot); failure != nil {
+		t.Fatal(failure)
+	}
+	stalls := func(after time.Duration) bool { return s.hasStalled(o, 1, time.Hour, time.Now().Add(after)) }
+	if p.take(); stalls(s.stallLimit) {
+		t.Error("the call stalls while its vote waits")
+	}
+	if p.letGo(true); stalls(0) || !stalls(s.stallLimit) {
+		t.Error("the worker has not one limit in which to repeat a vote that was refused")
+	}
+}

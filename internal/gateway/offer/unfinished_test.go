@@ -24,7 +24,7 @@ func TestAnUnfinishedRunTakesUpAHandUntilItIsDroppedW6(t *testing.T) {
 		t.Error("a run is timed while the only hand is taken")
 	}
 	dropped := &ferryv1.Ballot{Pair: earlier.Pair, Round: earlier.Round, Dropped: true}
-	own, _ := s.receive(dropped)
+	_, own, _ := s.receive(dropped)
 	if s.answered(dropped); !own || h.begun.IsZero() {
 		t.Error("the run is not timed once the hand is free")
 	}

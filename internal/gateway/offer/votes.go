@@ -107,14 +107,6 @@ type poll struct {
 	waits bool
 	// early has, by their places in ops, the ballots on early runs.
 	early map[int]*earlyBallot
-	// taken ends, for each own ballot that has votes, the gateway's time with it.
-	taken []func(refused bool)
-}
-
-func (p *poll) letGo(refused bool) {
-	for _, done := range p.taken {
-		done(refused)
-	}
 }
 
 type earlyBallot struct {
@@ -126,6 +118,8 @@ type earlyBallot struct {
 type ownBallot struct {
 	*ferryv1.Ballot
 	stream *stream
+	// on is its pair, if it has votes on one that the stream knows.
+	on *offered
 }
 
 func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (failure *ferryv1.Failure) {
@@ -152,8 +146,11 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 	}
 	var hasDesk, hasCrew, void bool
 	for _, s := range srv.offering.of(service) {
-		if own, late := s.receive(ballot); own {
-			p.own, hasDesk, hasCrew, void = append(p.own, ownBallot{ballot, s}), s.desk != nil, s.crew != nil, late
+		if o, own, late := s.receive(ballot); own {
+			if len(votes) == 0 || ballot.Dropped {
+				o = nil
+			}
+			p.own, hasDesk, hasCrew, void = append(p.own, ownBallot{ballot, s, o}), s.desk != nil, s.crew != nil, late
 		}
 	}
 	if p.waits = p.waits || !hasDesk; void && len(votes) > 0 {
@@ -214,11 +211,7 @@ func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began tim
 			p.own[0].stream.takeHands(req.Hands)
 		}
 	}
-	for _, own := range p.own {
-		if len(own.Votes) > 0 && !own.Dropped && own.stream.desk != nil {
-			p.taken = append(p.taken, own.stream.takeBallot(own.Ballot))
-		}
-	}
+	p.take()
 	holding, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
 	for _, own := range p.own {
