@@ -60,7 +60,7 @@ var mutants = []mutant{
 		"deadline is judged a block late", "broker/decide.go", "b.clockMs > call.DeadlineMs",
 		"b.clockMs-100 > call.DeadlineMs", "",
 	},
-	{"stall limit is renewed for the same holder", "broker/renew.go", "p.custody.holder = name", "", "no cause"},
+	{"stall limit is renewed for the same holder", "broker/tries.go", "t.holder = name", "", "no cause"},
 	{"stall has no limit", "broker/decide.go", "b.waited(p) < service.StallLimit()", "true", ""},
 	{"votes are never void", "broker/worker.go", "p.round++", "_ = p", "W3"},
 	{"a shift need not know what ran", "broker/worker.go", "b.worker(p.name.To).outdate()", "_ = p", "W2"},
