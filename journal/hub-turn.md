@@ -3,7 +3,7 @@
 ## The problem
 
 At full size a hub's turn took 49 to 78 ms a MB, of which the copy was about half, while its hosts were 40% idle. See [where the time goes](where-the-time-goes.md).
-With a wide bucket, one calm machine does not show that: `full-hub` carries 40 MB/s there with a p99.9 of 0.94 s. `experiments/turn/steal.py` does. It stops each validator for a share of every 4 to 20 ms, as a busy hypervisor would.
+With a wide bucket, one calm machine does not show that: `full-hub` carries 40 MB/s there with a p99.9 of 0.94 s. `experiments/turn/slow_hub.py` does. It stops each validator for a share of every 4 to 20 ms, as a busy hypervisor would.
 
 ## What held it up
 

@@ -1,6 +1,6 @@
 """Runs a bench, and takes a share of the time from each of its hub's validators, as a busy hypervisor would.
 
-    steal.py 0.5,0.5,0.5,0.5,0.5,0.7,0.7 ferry bench scenarios/full-hub.toml
+    slow_hub.py 0.5,0.5,0.5,0.5,0.5,0.7,0.7 ferry bench scenarios/full-hub.toml
 
 Each share is that of one node of `hub-0`. A node is stopped once in each period, and the periods vary.
 """
