@@ -193,6 +193,9 @@ func (n *node) openHost() (err error) {
 		reads = n.injector
 	}
 	sightings, past := cfg.Sightings, cfg.History
+	if past.OffSite {
+		past.Arrived = n.offSite.hasArrived
+	}
 	sightings.Weigh, sightings.StandsAlone, sightings.IsWitness = n.weigh, n.standsAlone, n.isWitness
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }

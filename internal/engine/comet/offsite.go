@@ -38,6 +38,8 @@ type offSite struct {
 	leaving *offsite.Departure
 	// alone says that the ledger is fenced through a bucket.
 	alone atomic.Bool
+	// opened has the keeper for other goroutines.
+	opened atomic.Pointer[offsite.Keeper]
 	// bound says that the node's Placement has been told so.
 	bound bool
 }
@@ -48,6 +50,12 @@ func (o *offSite) holdsUp(block *unattested) string {
 		return ""
 	}
 	return o.keeper.Waiting()
+}
+
+// hasArrived is for the history of a node with off-site blocks, which starts before the keeper.
+func (o *offSite) hasArrived() bool {
+	keeper := o.opened.Load()
+	return keeper != nil && keeper.HasArrived()
 }
 
 // Site is the ledger's place in its archive, which it must have.
@@ -89,6 +97,7 @@ func (n *node) openOffSite(departure *offsite.Departure) (closeIt func()) {
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
 	n.offSite.keeper, n.offSite.stop = keeper, func() {}
+	n.offSite.opened.Store(keeper)
 	n.workers.Go(func() { keeper.Run(n.ctx) })
 	return keeper.Close
 }

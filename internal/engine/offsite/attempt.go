@@ -94,6 +94,7 @@ func (k *Keeper) judge(seen standing, err error) {
 	switch {
 	case err == nil:
 		k.failingSince = time.Time{}
+		raise(&k.kept, seen.checked)
 		k.tell(&k.unprotected, "")
 	case k.failingSince.IsZero():
 		k.failingSince = time.Now()
@@ -138,7 +139,7 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 			break
 		}
 		seen.height, seen.size = height, c.size
-		if seen.whole, err = k.isWhole(ctx, c, seen.checked); err != nil {
+		if seen.whole, err = k.margin(root).holds(ctx, c, readable, seen.checked); err != nil {
 			return seen, err
 		}
 	}
@@ -147,32 +148,6 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 	}
 	k.config.Metrics.latest.Set(float64(seen.height))
 	return seen, nil
-}
-
-// isWhole goes by the objects' names.
-func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool, error) {
-	height := c.record.GetHeight()
-	chunks, err := c.numbered(ctx, k.chunksPrefix(height))
-	if err != nil || len(chunks) < len(c.keys) {
-		return false, err
-	}
-	lacking, err := c.lacking(ctx, height+1, upTo, k.giveWrites)
-	return lacking == nil, err
-}
-
-// giveWrites reports whether the names of a block's copies promise its writes. A fenced copy may be a shard, and too
-// few of those are here if the validators were moving.
-func (k *Keeper) giveWrites(copies []archive.Object) bool {
-	tags, needed := map[string]bool{}, 1
-	if seat := k.fence.seat.Load(); seat != nil {
-		_, needed = seated(seat.Root, nil)
-	}
-	for _, o := range copies {
-		if hasWrites(o) && !k.owners.isForeign(o) {
-			tags[tagIn(o)] = true
-		}
-	}
-	return len(tags) >= needed
 }
 
 // findRival looks for a later generation, as a rehearsal by 0.7.0 may leave. Every reader would then refuse.

@@ -100,8 +100,10 @@ type Keeper struct {
 	// running is the seat in which the node has run its last block.
 	running atomic.Pointer[Seat]
 	mending mending
-	fence   fence
-	office  office
+	// kept is the last block up to which the node has found that the archive needs no former place.
+	kept   atomic.Uint64
+	fence  fence
+	office office
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
@@ -137,8 +139,8 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		surveyed: surveyed{},
-		queue:    make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
+		surveyed: surveyed{}, schedule: schedule{began: time.Now()},
+		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 		fence: fence{
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
 			entering: semaphore.NewWeighted(1),

@@ -23,6 +23,8 @@
 //     that is made after a Stop sees every block that is ever attested. Floors rise before copies are deleted.
 //   - A node writes and deletes only in its own store. If the ledger has several, each has the checkpoints' chunks, and
 //     nothing is deleted for a checkpoint until a quorum has signed it. So a lost store is one faulty validator.
+//   - The archive is whole only if it would outlast the loss of as many stores as may be lost. Otherwise a checkpoint
+//     is due, even on an idle ledger, and no move ends.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
 //   - A block before a checkpoint that has neither a copy nor a span in the archive is owed its record until it has.
 //   - A copy is deleted only behind the last two checkpoints, and once the archive has its span. No other

@@ -43,14 +43,11 @@ func (k *Keeper) oweRecent(last uint64) {
 	}
 }
 
-// oweLacking notes the blocks up to a height that have no copy.
-func (k *Keeper) oweLacking(ctx context.Context, last uint64) error {
-	first := max(k.arrears.checked, k.config.Archived()) + 1
-	lacking, err := k.lacking(ctx, first, last, func(copies []archive.Object) bool {
-		// With a store for each node, every one that lacks its own shard owes the record.
-		return k.giveWrites(copies) || slices.ContainsFunc(copies, func(o archive.Object) bool {
-			return !k.owners.isForeign(o) && (!hasWrites(o) || k.Archive().IsSpread())
-		})
+// oweLacking notes the blocks up to a height that have too few copies, unless the node's store has the record alone.
+func (k *Keeper) oweLacking(ctx context.Context, seat Seat, last uint64) error {
+	first, m := max(k.arrears.checked, k.config.Archived())+1, k.margin(seat.Root)
+	lacking, err := m.exposed(ctx, first, last, func(o archive.Object) bool {
+		return !hasWrites(o) && m.StoreOf(o) == m.Archive().Stores()[0]
 	})
 	if err != nil {
 		return err
@@ -66,7 +63,7 @@ func (k *Keeper) oweLacking(ctx context.Context, last uint64) error {
 // putRecords fails unless the archive then has the records up to a height. It begins with the latest, since the history
 // begins with the earliest spans.
 func (k *Keeper) putRecords(ctx context.Context, seat Seat, last uint64) error {
-	if err := k.oweLacking(ctx, last); err != nil {
+	if err := k.oweLacking(ctx, seat, last); err != nil {
 		return err
 	}
 	var unread error

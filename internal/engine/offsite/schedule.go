@@ -21,7 +21,7 @@ const (
 	// A checkpoint is due once the later blocks weigh half as much as the last one, and at least leastWeight. A block
 	// weighs its bytes, and blockWeight for the requests and the sync that it costs a restore.
 	leastWeight, blockWeight = 32 << 20, 64 << 10
-	// surveyEvery is how long a validator goes by what it last saw in the archive.
+	// surveyEvery is the longest that a validator goes by what it last saw in the archive.
 	surveyEvery = time.Minute
 	// unwritten is how many of the last blocks may be on their way to the archive.
 	unwritten = 2
@@ -44,6 +44,8 @@ type standing struct {
 type schedule struct {
 	mu   sync.Mutex
 	seen standing
+	// began is when the node started.
+	began time.Time
 	// distrusted is the last block that may have got no copy, as before this node started.
 	distrusted uint64
 	// blocks counts those that the node has run since it learned of the checkpoint, and weight is theirs.
@@ -84,6 +86,12 @@ func (s *schedule) last() standing {
 	return s.seen
 }
 
+// isStale holds sooner after a start. A move restarts the nodes one at a time, and until the last has moved, a block's
+// copies may be divided between the places.
+func (s *schedule) isStale(seen standing) bool {
+	return time.Since(seen.at) > min(surveyEvery, max(mendEvery, time.Since(s.began)/3))
+}
+
 // doubted returns the last block that may have got no copy, or zero if the archive has been seen whole up to there.
 func (s *schedule) doubted() uint64 {
 	s.mu.Lock()
@@ -114,7 +122,7 @@ func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.
 	if s.busy || stored.GetHeight() < 2 || !isMoment(max(least, 2*s.took), stored, next.Record) {
 		return false
 	}
-	s.busy = outdated || time.Since(s.seen.at) > surveyEvery || s.isDue(stored.GetHeight())
+	s.busy = outdated || s.isStale(s.seen) || s.isDue(stored.GetHeight())
 	return s.busy
 }
 

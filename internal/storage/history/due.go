@@ -130,6 +130,8 @@ func (h *History) Troubles() (reports []*ledgerv1.TroubleReport) {
 	}
 	if h.archive == nil {
 		return reports
+	} else if h.isMoving() && len(reports) == 0 {
+		add(ledgerv1.Trouble_TROUBLE_FEW_COPIES, "the archive's move is not over, so keep its former place")
 	}
 	if why := *h.unsafe.Load(); h.config.Versioned && why != nil && !errors.Is(why, errUnprobed) {
 		add(ledgerv1.Trouble_TROUBLE_UNVERSIONED_ARCHIVE, "it keeps every block despite `archive_versioned`: %v", why)

@@ -96,6 +96,8 @@ type Config struct {
 	Versioned bool
 	// OffSite has a validator sign a block only once the archive has its copy.
 	OffSite bool
+	// Arrived, if set, reports whether the engine can do without the archive's former places.
+	Arrived func() bool
 	// Rank, if set, gives the node's place among the ledger's nodes, from 0. They take turns to write in that order.
 	Rank func() int
 	// Siblings are the ledger's other nodes, which know this one by Key.

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 )
 
@@ -121,6 +122,20 @@ func TestAMoveEndsOnlyOnceTheNewPlaceHasEveryBlock(t *testing.T) {
 	until(t, "the move is over", func() bool { return !n.isMoving() })
 	must(t, os.RemoveAll(former))
 	n.checkReads(t)
+}
+
+func TestAMoveIsATroubleAndDoesNotEndUntilTheLedgerCouldBeRestored(t *testing.T) {
+	t.Parallel()
+	config, d := archivedIn(t, t.TempDir())
+	var asked, arrived atomic.Bool
+	config.Archive = openArchiveAs(t, t.TempDir(), config.Key, config.Key)
+	config.Arrived = func() bool { asked.Store(true); return arrived.Load() }
+	n := startUntold(t, config, d)
+	n.Published(d.blocks[chainBlocks])
+	until(t, "every span has moved", asked.Load)
+	n.awaitTrouble(t, fewCopies, "keep its former place")
+	arrived.Store(true)
+	until(t, "the move is over", func() bool { return !n.isMoving() && len(n.Troubles()) == 0 })
 }
 
 func TestAMoveFromAPlaceThatIsGoneEndsIfTheNodeHasEveryBlock(t *testing.T) {

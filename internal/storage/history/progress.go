@@ -153,7 +153,8 @@ func (h *History) adoptFormer(ctx context.Context, location string, span uint64,
 	}), h.notes.flush()) == nil
 }
 
-// finishMove forgets the former places once the archive has every block that the node lacks.
+// finishMove forgets the former places once the archive has every block that the node lacks, and is enough for
+// a restore.
 func (h *History) finishMove() error {
 	if !h.isMoving() || h.isComplete(h.progress.get().Tended) {
 		return nil
@@ -166,6 +167,9 @@ func (h *History) finishMove() error {
 	}
 	for range h.due.all() {
 		return nil
+	}
+	if h.config.Arrived != nil && !h.config.Arrived() {
+		return errWait
 	}
 	h.logger.Info("the archive has moved, and this node needs its former place no more",
 		"former", h.progress.get().Formers)
