@@ -130,8 +130,8 @@ The validator of a finished shard may have signed, and its watermark is then ahe
 - The review would have coded the transactions and the whole record. The first are needless, and the second differs between validators.
 - A second reader, a model, found that a false layout with equal hashes could make one piece stand for 255. Each piece now needs a source of its own, and only a block's first joined copy is kept.
 - At first any finished shard excused any one watermark. On a machine with one node, that let a restore pass although the node's own shard had been deleted.
+- A survey was content with *f* + 1 heads, so [a replaced bucket left no margin](bugs/replaced-bucket-leaves-a-block-without-margin.md).
 
 ## What is left
 
-- Whether a checkpoint has all its later blocks is judged by the heads' names. While validators move to another bucket, a block with just enough heads there may lack a piece. A restore then reports damage, until the next checkpoint.
 - A watermark that has a block of which a replica has too few shards must be moved aside. So must an excused one, on a machine that is not restored.

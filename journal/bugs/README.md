@@ -642,6 +642,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-token-create-destroys-the-secret](repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` seated a retired key.
 - [replaced-admin-key-starts-the-ledger-afresh](replaced-admin-key-starts-the-ledger-afresh.md): A replaced admin key could start an emptied ledger afresh.
+- [replaced-bucket-leaves-a-block-without-margin](replaced-bucket-leaves-a-block-without-margin.md): After a bucket was replaced, the next lost one made the ledger unrestorable.
 - [replaced-node-is-a-false-witness](replaced-node-is-a-false-witness.md): A replaced node answered as a witness, and took the front from its successor.
 - [replaced-nodes-forget-a-rewritten-span](replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
