@@ -1,7 +1,6 @@
 package offsite
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -40,7 +39,7 @@ func (m margin) byStore(objects []archive.Object) [][]archive.Object {
 	for _, o := range objects {
 		stores[m.StoreOf(o)] = append(stores[m.StoreOf(o)], o)
 	}
-	return slices.SortedFunc(maps.Values(stores), func(a, b []archive.Object) int { return cmp.Compare(len(b), len(a)) })
+	return slices.SortedFunc(maps.Values(stores), func(a, b []archive.Object) int { return len(b) - len(a) })
 }
 
 // outlasting counts the validators that still have one of some objects once the fullest stores are lost.
