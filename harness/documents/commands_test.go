@@ -36,7 +36,7 @@ func TestADocumentIsSentReadProvenAndErasedByCommands(t *testing.T) {
 	w.Expect("verify "+early+" --attachment=", 1)
 
 	for _, service := range []string{"port/echo", "customs/echo"} {
-		if len(w.holders(w.store(strings.TrimSuffix(service, "/echo")), content)) != 6 {
+		if len(w.finished(w.store(strings.TrimSuffix(service, "/echo")), content)) != 6 {
 			t.Fatalf("the search does not find the parts of %s", service)
 		}
 		w.Expect("document erase "+service+" "+strings.Repeat("0", 64), 1, "has no document")

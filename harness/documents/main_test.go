@@ -125,6 +125,13 @@ func (w *world) holders(dir string, content []byte) []string {
 	return w.holdersOfAny(dir, samples)
 }
 
+// finished is holders without the files that are still being written. A gateway that has joined a slow transfer may be
+// writing a part again when the other has finished the document.
+func (w *world) finished(dir string, content []byte) []string {
+	w.Helper()
+	return slices.DeleteFunc(w.holders(dir, content), func(path string) bool { return filepath.Ext(path) == ".new" })
+}
+
 func (w *world) holdersOfAny(dir string, samples [][]byte) (paths []string) {
 	w.Helper()
 	w.Must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {

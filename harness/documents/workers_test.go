@@ -20,8 +20,8 @@ func TestA4AWorkerReadsDocumentsAndAnswersWithItsOwn(t *testing.T) {
 			return client.Vote{Attachments: []*client.Attachment{{Id: string(offer.Payload)}}}
 		}
 		var got bytes.Buffer
-		if len(w.holders(w.store("customs"), asked)) != 3 {
-			w.Error("the call is offered before its document is whole")
+		if parts := w.finished(w.store("customs"), asked); len(parts) != 3 {
+			w.Error("the call is offered before its document is whole:", parts)
 		}
 		_, err := w.customs.Download(w.Ctx, "desk", offer.Attachments[0].Id, &got)
 		slices.Reverse(got.Bytes())
