@@ -27,7 +27,7 @@ func TestAStoreOfTheFirstReleaseOpensWholeAndCanBeShared(t *testing.T) {
 	cut := func(c curl, content []byte) (path string) {
 		path = "/documents?service=echo&name=scan&upload=" + rand.Text()
 		feed, _ := c.beginUpload(path, content[:mib+mib/2])
-		w.Until("a part is stored", func() bool { return w.holders(w.store("port"), content) != nil })
+		w.Until("a part is stored", func() bool { return len(w.finished(w.store("port"), content)) > 0 })
 		feed.CloseWithError(io.ErrClosedPipe)
 		return path
 	}
