@@ -10,13 +10,15 @@ I first took it for the stolen time. But those blocks are small, and run in mill
 ## The causes
 
 1. **The slow node was seconds behind before it was needed.** It took three syncs in turn for each block: the watermark, the log, and the next decision. That is as long as the interval, so it never made up a delay. It copies only once it is 16 blocks behind, or slow to run them.
-2. **It was passed over as a proposer, although it was needed to skip its own round.** It stays [late](staying-level.md) for 4 s, which is about as long as a restart takes. Its own round costs it two syncs, and the next one six.
+2. **It started a new machine for each of those blocks,** since a decision from a peer ends the last one. The start and the precommit took a sync each. It gave that machine 100 ms before it asked for the decision, which then ended it again.
+3. **It was passed over as a proposer, although it was needed to skip its own round.** It stays [late](staying-level.md) for 4 s, which is about as long as a restart takes. Its own round costs it two syncs, and the next one six.
 
 ## What changed
 
 | Change | Saves |
 |---|---|
 | A block that the others attested first is stored while its watermark is synced. The node never signs it, so a crash leaves what copying that block from a peer would. | One sync of three, in each block that a node is behind with. |
+| A node starts no machine for a block that over a third have attested, for one patience. It asks for that decision and the next ones at once. | Two syncs and a wait, in each such block. |
 | A late or silent proposer is waited for if the validators that sign have no seat to spare. | Four syncs at one height in four, and a second skipped round where the two are neighbours. |
 
 ## What was not done

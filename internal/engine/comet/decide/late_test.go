@@ -46,3 +46,16 @@ func TestOnlyAQuorumOfOthersMakesANodeBehind(t *testing.T) {
 		t.Errorf("four of seven are said to be a quorum with block %d", got)
 	}
 }
+
+func TestANodeStartsNoMachineForAnAttestedBlockUnlessItsDecisionIsOverdue(t *testing.T) {
+	const behind = "10 stopped, hear bc 9 signing"
+	if nodeAfter("0 settled 9", behind).machine != nil {
+		t.Error("it votes on a block that an honest peer has attested")
+	}
+	if nodeAfter("0 settled 9", behind, "1000 tick").machine == nil {
+		t.Error("it waits for the decision for ever")
+	}
+	if nodeAfter("0 settled 9", "10 stopped, hear b 9 signing").machine == nil {
+		t.Error("one peer's word keeps it from voting")
+	}
+}

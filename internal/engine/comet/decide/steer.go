@@ -73,6 +73,11 @@ func (n *Node) steer() {
 	}
 	n.signing = !n.facts.Mute
 	if n.machine == nil {
+		// A block that is attested needs no votes. A machine's syncs would only keep this node behind, so it first
+		// waits for a peer to give it the decision. See journal/needed-slow-node.md.
+		if n.isOffered() && !n.due(b.opened.Add(n.cfg.Patience())) {
+			return
+		}
 		n.machine = new(machine)
 	}
 	m, view := n.machine, n.outlook()
