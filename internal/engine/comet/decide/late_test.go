@@ -59,3 +59,14 @@ func TestANodeStartsNoMachineForAnAttestedBlockUnlessItsDecisionIsOverdue(t *tes
 		t.Error("one peer's word keeps it from voting")
 	}
 }
+
+func TestALateNodeDoesNotDateACutByItsOwnDelay(t *testing.T) {
+	for late, want := range map[string]time.Duration{"tick": 300 * ms, "late": 0} {
+		s := new(script)
+		s.play("0 settled 9, unattested")
+		s.play("300 attested, " + late)
+		if got := s.node.CutOf(origin, true).Sub(origin); got != want {
+			t.Errorf("after %q, the cut is %v after the stamp", late, got)
+		}
+	}
+}
