@@ -21,6 +21,22 @@ I first took it for the stolen time. But those blocks are small, and run in mill
 | A node starts no machine for a block that over a third have attested, for one patience. It asks for that decision and the next ones at once. | Two syncs and a wait, in each such block. |
 | A late or silent proposer is waited for if the validators that sign have no seat to spare. | Four syncs at one height in four, and a second skipped round where the two are neighbours. |
 
+## Figures
+
+Each run of `needed` restarts a drawn node four times. These are the waits for the first block after each stop, on four cores that other work shared.
+
+| Seconds | Before | After |
+|---|---|---|
+| Seed 3 | 3.2, 2.5, 2.3, 2.2 | 0.4, 0.7, 0.6, 1.0 |
+| Seed 5 | 3.0, 2.9, 3.1 | 0.6, 0.4, 0.3 |
+| Seed 7, whose first stop is the slow node's own | 5.2, 2.5, 2.4 | **3.8**, 0.6, 0.9 |
+| Calls within 2.5 s, for those seeds | 86, 87, 85% | 100, 100, 95% |
+
+Without the second change the waits were 0.4 to 1.3 s in three runs, and 0.9 to 2.4 s in four with more work beside them. The others were not timed apart.
+Two more runs of the last build were made at once, at a load average of 180, and had blocks of 7 s. The old build had one such run.
+
+**A slow node that has itself just been restarted** took over 7 s to get level, so a second stop in that time still halts the ledger for 3 to 4 s. While it is needed, a block takes 0.3 to 0.7 s.
+
 ## What was not done
 
 - **No sync before a precommit for nothing in round 0.** It makes no lock, so that is safe, and saves one sync of six when a stopped validator's turn is skipped. But that sync is how a new machine learns how long to wait for the next proposer's, and `TestAValidatorWithASlowDiskWaitsForTheProposersSyncs` failed without it.
