@@ -70,7 +70,7 @@ Both of the first two changes are needed. With all but the threads, one run carr
 | Seed 32, with 21 to 25 such cores | 18; 7.2 | 14; never | 11; never | 21; 4.5 |
 
 In the middle two runs of seed 32 the decision's sync took 33 and 58 ms, where it takes 5. So that row says more about the disk than the builds.
-**The last two changes are not shown to raise the ceiling.** In one pair of runs with 60% stolen, they together had the copy begin 108 ms after the cut and not 131, and the wait for the store fell from 19 ms to 4. The hub carried 20 and 21 MB/s.
+**The last two changes are not shown to raise the ceiling.** In one pair of runs with 60% stolen, they together had the copy begin 108 ms after the cut and not 131, and the wait for the store fell from 19 ms to 4. The hub carried 20 MB/s with them, and 21 without.
 
 ## Overlapping turns
 

@@ -32,7 +32,7 @@ Each run of `needed` restarts a drawn node four times. These are the waits for t
 | Seed 7, whose first stop is the slow node's own | 5.2, 2.5, 2.4 | **3.8**, 0.6, 0.9 |
 | Calls within 2.5 s, for those seeds | 86, 87, 85% | 100, 100, 95% |
 
-Without the second change the waits were 0.4 to 1.3 s in three runs, and 0.9 to 2.4 s in four with more work beside them. The others were not timed apart.
+Without the second change the waits were 0.4 to 1.3 s in three runs, and 0.9 to 2.4 s in four with more work beside them. Those leave out stops that followed the slow node's own, and the three had no sync before a precommit for nothing. The other changes were not timed apart.
 Two more runs of the last build were made at once, at a load average of 180, and had blocks of 7 s. The old build had one such run.
 
 **A slow node that has itself just been restarted** took over 7 s to get level, so a second stop in that time still halts the ledger for 3 to 4 s. While it is needed, a block takes 0.3 to 0.7 s.
