@@ -3,7 +3,7 @@
 ## The problem
 
 At full size a hub's turn took 49 to 78 ms a MB, of which the copy was about half, while its hosts were 40% idle. See [where the time goes](where-the-time-goes.md).
-One calm machine does not show that: with a wide bucket, `90d998fa` carried 40 MB/s there with a p99.9 of 0.94 s. `experiments/turn/steal.py` does. It stops each validator for a share of every 4 to 20 ms.
+One calm machine does not show that: with a wide bucket, `90d998fa` carried 40 MB/s there with a p99.9 of 0.94 s. `experiments/turn/slow_hub.py` does. It stops each validator for a share of every 4 to 20 ms.
 With 60% taken from five validators and 75% from two, the same build carried 27 MB/s, and refused 43,000 calls.
 
 All figures are from 20 cores of a machine on which other work used 4 to 25 more, so single runs differ by a fifth and more. Unlike a hypervisor, the script stops all of a node's threads together.
