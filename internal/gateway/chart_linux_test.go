@@ -147,13 +147,32 @@ func chartMiB(t *testing.T) int {
 	return count * map[string]int{"Mi": 1, "Gi": 1 << 10}[string(found[2])]
 }
 
+func startAsCharted(t *testing.T) (*testnet.Net, *client.Link) {
+	limit := fmt.Sprintf("GOMEMLIMIT=%dMiB", chartMiB(t))
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockMS, l.BlockMiB = 200, 32 })
+	n.Ctx, n.Env = t.Context(), func(string) []string { return []string{limit} }
+	n.Stop("port.gateway0")
+	n.Start("port.gateway0")
+	return n, port
+}
+
+// A gateway that refused everything would fit any memory.
+func TestATokenHasThousandsOfStreamsInTheMemoryThatTheChartRequests(t *testing.T) {
+	t.Parallel()
+	n, port := startAsCharted(t)
+	for range 2048 {
+		stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Live: true})
+		n.Must(err)
+		defer stream.Close()
+		_, err = stream.Receive()
+		n.Must(err)
+	}
+}
+
 // Meanwhile another token's calls must find room. They may fail for want of CPU, which no account shares out.
 func TestATokenWithinItsLimitsFitsTheMemoryThatTheChartRequests(t *testing.T) {
 	limitMiB := chartMiB(t)
-	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockMS, l.BlockMiB = 200, 32 })
-	n.Ctx, n.Env = t.Context(), func(string) []string { return []string{fmt.Sprintf("GOMEMLIMIT=%dMiB", limitMiB)} }
-	n.Stop("port.gateway0")
-	n.Start("port.gateway0")
+	n, port := startAsCharted(t)
 	setToken(n, "bystander", "desk")
 	d := &bed{Net: n, port: port, payload: make([]byte, 200<<10)}
 	d.settle(oldCalls)

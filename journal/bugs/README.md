@@ -857,6 +857,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
 - [standby-never-takes-over-from-expiring-calls](standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
+- [starting-nodes-make-an-empty-bucket-a-witness](starting-nodes-make-an-empty-bucket-a-witness.md): Nodes that were still starting wrote a checkpoint to an empty bucket.
 - [starved-machine-misjudges-handlers](starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.

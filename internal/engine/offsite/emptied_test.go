@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
@@ -36,5 +38,20 @@ func TestAnIdleValidatorNoticesThatItsArchiveWasEmptied(t *testing.T) {
 	k.schedule.seen.at = k.schedule.seen.at.Add(-2 * surveyEvery)
 	if k.mend(t.Context()); !troubled || !asked {
 		t.Errorf("it reports a trouble: %v, and asks for a checkpoint's block: %v", troubled, asked)
+	}
+}
+
+func TestNoCheckpointBeginsUntilTheStartIsOver(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	v := h.validator(0).boot(*h.Site)
+	defer v.Close()
+	next := Block{Record: &ledgerv1.Block{TimeUnixMs: time.Now().UnixMilli()}}
+	if v.Decided(v.seat, h.last, next); len(v.due) > 0 {
+		t.Fatal("a node that waits for the archive's word writes it a checkpoint")
+	}
+	v.Started()
+	if v.Decided(v.seat, h.last, next); len(v.due) == 0 {
+		t.Error("no checkpoint begins after the start")
 	}
 }

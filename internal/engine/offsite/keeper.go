@@ -255,7 +255,9 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 	if k.generation.Rehearsal {
 		return // Its nodes write to no common place, so no checkpoint would get its signatures.
 	}
-	k.running.Store(&seat)
+	if k.running.Store(&seat); k.config.OffSite && !k.hasStarted() {
+		return // A checkpoint would make an empty archive pass for the ledger's, and so for a witness of this start.
+	}
 	readers := k.Readers()
 	if !k.schedule.begin(seat.Root, readers, stored, next) {
 		return
