@@ -381,3 +381,5 @@ Since the third table a hub [copies shards](shards.md), [bounds its blocks](boun
 
 Since then a gateway's window follows its ledger's room, calls wait unsaved at their source, gateways time workers' calls, and a cold start asks its busiest peers first.
 **Do the manifest and the power cut now pass at full size? And does the target hold with a hub that clears payments across an ocean of 400 ms?** Both rest on slow hosts and long links, so they take the same 88 hosts.
+
+**A last question: is a hub's bucket on a busy host still too slow, now that it takes a third of the bytes?** That takes the first two trials' 76 hosts.
