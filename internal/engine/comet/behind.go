@@ -111,6 +111,7 @@ func (n *node) ownChain() hindsight.Chain {
 func (n *node) weigh(ctx context.Context, source string, untrusted [][]byte) error {
 	asked := make(chan hindsight.Chain, 1)
 	n.post(ctx, func() error {
+		n.noteStart() // Blocks may have been copied in this very turn, and are from before the node began.
 		asked <- n.ownChain()
 		return nil
 	})
