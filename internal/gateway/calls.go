@@ -39,7 +39,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 	verdict, stop := g.watchVerdict(req.EarlyVerdict, service, call.Key)
 	defer stop()
-	r := g.await(ctx, entries...)[0]
+	r := g.awaitCalls(ctx, entries)[0]
 	if r.Failure != nil {
 		return nil, cause.ErrorForKey(r.Failure, call.Key)
 	}
@@ -104,7 +104,7 @@ func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) 
 	}
 	entries := appendSends(nil, grantOf(ctx), req.Calls...)
 	req.Calls = nil // Payloads count against the limits only as batches, so the wait must not keep them.
-	return batchResponse(g.await(ctx, entries...)), nil
+	return batchResponse(g.awaitCalls(ctx, entries)), nil
 }
 
 // change submits a Withdraw or Cancel, and returns the call's record as of its block.

@@ -7,13 +7,19 @@ import (
 	"strings"
 	"sync/atomic"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // onStreams is no ledger's name. It stands for the waits of a token's call streams.
 const onStreams = "/"
 
-// dealShares bounds the shares that a token's waits for deals have.
+// inLine begins the names of the shares of requests whose calls wait unsaved.
+const inLine = "//"
+
+// dealShares bounds the shares that a token's waits for deals have, and those of its waits in line.
 const dealShares = 256
 
 // awaitedFrom names the share of a call's wait: its peer's, or for a deal one that its set of ledgers picks. So a leg
@@ -34,7 +40,7 @@ func (t *grant) waitsFor(peer string) *atomic.Int64 {
 	return entry.(*atomic.Int64)
 }
 
-// beginWait moves a request that is about to wait for an outcome from its token's requests to the waits for the peer.
+// beginWait moves a request that is about to wait for a peer from its token's requests to the waits for that peer.
 // So a peer that is down fills no room but its own (P5). Unless it fails, the caller must call end.
 func (g *gateway) beginWait(ctx context.Context, peer string) (end func(), ok bool) {
 	t := grantOf(ctx)
@@ -48,4 +54,26 @@ func (g *gateway) beginWait(ctx context.Context, peer string) (end func(), ok bo
 		g.waits.GiveBack(own, 1)
 		g.requests.Take(&t.requests, 1) // It has little left to do, and is let in whatever the count.
 	}, true
+}
+
+// awaitCalls is await for calls, which may stand in line for as long as a peer is down. A request that will join a line
+// therefore counts as a wait for that peer. If there is no room for one, the calls for that peer are refused at once.
+func (g *gateway) awaitCalls(ctx context.Context, entries []submit.Entry) []submit.Reply {
+	for peer := g.submitter.FirstLine(entries); peer != ""; peer = g.submitter.FirstLine(entries) {
+		// No ledger has yet checked the name.
+		if end, ok := g.beginWait(ctx, fmt.Sprint(inLine, crc32.ChecksumIEEE([]byte(peer))%dealShares)); ok {
+			defer end()
+			break
+		}
+		refusal := cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, waitsRetry,
+			peer+" is answering more slowly than it is called, and too many of the token's requests wait for it")
+		for i := range entries {
+			for to := range entries[i].Callees {
+				if to.Ledger == peer {
+					entries[i].Failure = refusal
+				}
+			}
+		}
+	}
+	return g.await(ctx, entries...)
 }

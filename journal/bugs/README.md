@@ -92,10 +92,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-stalls-behind-a-void-vote](call-stalls-behind-a-void-vote.md): A call stalled while it waited for a void `Vote`.
 - [call-stalls-behind-an-earlier-streams-vote](call-stalls-behind-an-earlier-streams-vote.md): A call stalled while it waited for an earlier stream's `Vote`.
 - [call-stays-timed-after-its-stream-has-ended](call-stays-timed-after-its-stream-has-ended.md): A call stayed timed after its stream had ended.
+- [call-waits-in-line-past-its-timeout](call-waits-in-line-past-its-timeout.md): A call waited in line past its timeout.
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
+- [calls-in-line-shut-their-token-out](calls-in-line-shut-their-token-out.md): Calls in line for a dead peer shut their token out.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
 - [calls-stall-while-another-service-is-checked](calls-stall-while-another-service-is-checked.md): Calls stalled while another service of the database was checked.
 - [calls-stall-while-their-connector-waits](calls-stall-while-their-connector-waits.md): Calls stalled while their connector waited for a connection, or checked for a restore.
@@ -167,7 +169,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-secret-is-deleted](damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
 - [dead-copies-lock-out-shared-workers](dead-copies-lock-out-shared-workers.md): Dead copies filled a crew, and no worker could join it again.
 - [dead-ledger-takes-all-summonses](dead-ledger-takes-all-summonses.md): One dead peer took every summons.
+- [dead-leg-holds-up-a-sound-pair](dead-leg-holds-up-a-sound-pair.md): A deal with a dead leg held up calls to a sound ledger.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [dead-peers-lines-fill-the-share](dead-peers-lines-fill-the-share.md): The lines for dead peers filled a service's share.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
 - [deals-count-on-no-route](deals-count-on-no-route.md): Deals counted on no route at their source.
@@ -305,6 +309,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-copy-shuts-out-its-standby](hung-copy-shuts-out-its-standby.md): A hung copy's heartbeats kept its standby from every call.
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
+- [hung-lane-holds-up-a-sound-lane](hung-lane-holds-up-a-sound-lane.md): A hung lane held up a sound one at the source.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [hung-member-stops-others-documents](hung-member-stops-others-documents.md): One member that hung stopped documents between two others.
 - [hung-offers-hold-up-another-ledger](hung-offers-hold-up-another-ledger.md): One ledger's hung offers took all of a connector's connections.
@@ -371,6 +376,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
 - [liars-legs-expire-deals-between-honest-ledgers](liars-legs-expire-deals-between-honest-ledgers.md): A liar's legs made deals between honest ledgers expire.
+- [lines-with-deals-never-drain](lines-with-deals-never-drain.md): Lines that shared deals never drained.
 - [listing-misses-settled-call](listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-a-deals-other-legs](listing-omits-a-deals-other-legs.md): A source's listing left out a deal's later legs.
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.

@@ -26,8 +26,8 @@ type ration struct {
 	// out counts the unanswered offers, and earlier those among them that were sent before it began.
 	out, earlier uint64
 	answered     uint64
-	// movedAt is when a run was last sent or answered.
-	movedAt time.Time
+	// movedAt is when a run was last sent or answered, and answeredAt when one was last answered.
+	movedAt, answeredAt time.Time
 	// helps says that the worker has answered a run within slowTrip, since it last failed a trial.
 	helps bool
 }
@@ -43,6 +43,9 @@ type mark struct {
 }
 
 func (r *ration) binds() bool { return r.size > 0 && 2*r.out >= r.size }
+
+// isWorkedOn reports whether it binds a worker that has answered since it began. Until then its runs may only hang.
+func (r *ration) isWorkedOn() bool { return r.binds() && r.answeredAt.After(r.since) }
 
 // isSpent reports whether no further run may be sent, beside some offers that are planned. The runs that are out may
 // hang, so one more goes once nothing has moved for two spans.
@@ -79,7 +82,7 @@ func (r *ration) answer(h *handed, votes int, runs []*handed, now time.Time) {
 	r.release(h, votes)
 	took := max(now.Sub(h.sent), 1)
 	r.answered, r.movedAt, r.helps = r.answered+uint64(votes), now, r.helps || took <= slowTrip
-	if r.size == 0 {
+	if r.answeredAt = now; r.size == 0 {
 		return
 	}
 	for _, other := range runs {

@@ -95,3 +95,14 @@ func TestOnAStrainedLedgerOnlyAQuickWorkersCallsAreAQueueR8(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatHangsIsNoQueueR8(t *testing.T) {
+	b := bureauOf(func(b *bureau, _ int) time.Time { return b.now.Add(time.Hour) })
+	hung := &handed{pair: &b.pairs[0], open: make([]uint64, maxRunOffers), mark: mark{slack: 8 * time.Second}}
+	b.hand(hung, b.now)
+	b.now = b.now.Add(5 * time.Second)
+	b.owedSince = b.now // Another pair's run has just been answered.
+	if b.ration.review(b.runs, b.now); !b.ration.binds() || b.isSwamped(b.now.Add(time.Second), false) {
+		t.Errorf("with a ration of %d, a worker with one hung run is swamped", b.ration.size)
+	}
+}

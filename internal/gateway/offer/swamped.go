@@ -24,7 +24,7 @@ func (d *desk) isSwamped(now time.Time, strained bool) bool {
 		return true
 	}
 	if len(d.byCaller) < d.concurrency || d.ration.binds() {
-		return d.ration.binds()
+		return d.ration.isWorkedOn()
 	}
 	last := d.runs[len(d.runs)-1]
 	return uint64(last.offers) >= d.length(last.pair)

@@ -25,9 +25,13 @@ type Usage struct {
 	// finishing is the part that is not new calls. Votes, cancels and withdrawals finish work that ledgers have, so
 	// they have the limits to themselves, and no overload refuses them.
 	finishing tally
+	// inLine is the part that waits for room at a peer. It may stay for an outage, so it keeps out no call that can go.
+	inLine tally
 }
 
 type tally struct{ calls, bytes int }
+
+func (t tally) less(part tally) tally { return tally{t.calls - part.calls, t.bytes - part.bytes} }
 
 // add counts an operation in, or with a sign of -1 out.
 func (u *Usage) add(t *ticket, sign int) {
@@ -38,11 +42,15 @@ func (u *Usage) add(t *ticket, sign int) {
 }
 
 // like is the part that an operation competes with.
-func (u *Usage) like(t *ticket) tally {
-	if t.peer == nil {
+func (u *Usage) like(t *ticket, waits bool) tally {
+	switch {
+	case t.peer == nil:
 		return u.finishing
+	case waits:
+		return u.less(u.finishing)
+	default:
+		return u.less(u.finishing).less(u.inLine)
 	}
-	return tally{u.calls - u.finishing.calls, u.bytes - u.finishing.bytes}
 }
 
 // ticket is what is remembered of an admitted operation until its block.
@@ -99,7 +107,8 @@ type admission struct {
 func newAdmission(limits Limits) admission {
 	return admission{
 		limits: limits, resends: resends{}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
-		refusals: map[*flow]*ferryv1.Failure{}, lines: lines{byEnd: map[lineEnds]*callLine{}},
+		refusals: map[*flow]*ferryv1.Failure{},
+		lines:    lines{byEnd: map[lineEnds][]*callLine{}, byPair: map[linePair]*callLine{}},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
 			limits.Calls, limits.Bytes)),
@@ -159,7 +168,7 @@ func (a *admission) admit(
 		failure := cause.Invalid("%d bytes is more than a transaction of this ledger holds", t.size)
 		failure.TooLarge = true
 		return false, failure
-	case !a.hasShare(t, tally{}):
+	case !a.hasShare(t, false, tally{}):
 		a.ledger.spilled++
 		return false, a.full
 	case t.peer != nil:
@@ -222,8 +231,8 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, waits bool, now time.Tim
 				return a.backedUp(f, w.peer, to)
 			}
 		}
-		// One peer's lines count twice, so that they leave the service room for its other peers.
-		if waits && !a.hasShare(t, tally{w.peer.inLine, w.peer.bytesInLine}) {
+		// One peer's lines count twice, so that they leave the service room to wait for its other peers.
+		if waits && !a.hasShare(t, true, tally{w.peer.inLine, w.peer.bytesInLine}) {
 			full := cmp.Or(w.lacksRoom(request{timeout: timeoutOf(op)}, now), &w.peer.remoteFlow)
 			full.spilled++
 			return a.backedUp(full, w.peer, to)
@@ -245,9 +254,9 @@ func (a *admission) forgetIdle() {
 // hasShare lets a service hold no more than is free. One that floods gets half, two get a third each, and
 // there is always room for a service that holds little.
 // A token of many services meets a bound of its own first, so that other tokens have room too.
-func (a *admission) hasShare(t *ticket, extra tally) bool {
+func (a *admission) hasShare(t *ticket, waits bool, extra tally) bool {
 	left := func(free, token int) int { return min(free, (tokenParts-1)*free-token) }
-	service, token, all := t.service.like(t), t.box.token.like(t), a.held.like(t)
+	service, token, all := t.service.like(t, waits), t.box.token.like(t, waits), a.held.like(t, waits)
 	return service.calls+extra.calls+1 <= left(a.limits.Calls-all.calls, token.calls) &&
 		service.bytes+extra.bytes+t.size <= left(a.limits.Bytes-all.bytes, token.bytes)
 }

@@ -82,15 +82,19 @@ func (m *model) offer(service, peer string, count int) {
 		Body: m.payload,
 	}
 	for range count {
-		t := m.ticketFor(op, m.box, 0)
-		if waits, failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
-			m.refused[service]++
-			m.refusal = failure
-		} else if !waits {
-			m.hold(op, t)
-		}
+		m.take(op)
 	}
 	m.mostHeld = max(m.mostHeld, len(m.held))
+}
+
+func (m *model) take(op *txn.Op) {
+	t := m.ticketFor(op, m.box, 0)
+	if waits, failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
+		m.refused[op.Service]++
+		m.refusal = failure
+	} else if !waits {
+		m.hold(op, t)
+	}
 }
 
 func (m *model) hold(op *txn.Op, t ticket) {

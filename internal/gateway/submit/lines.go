@@ -2,20 +2,24 @@ package submit
 
 import (
 	"cmp"
+	"container/heap"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
 
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// lines has the calls that wait for room at a peer. There is one line for each caller and callee, so a pair's calls
-// stay in order, and no callee holds up another. A deal stands in the line of each leg. The lines take turns.
+// lines has the calls that wait for room at a peer. Each pair has a line, so its calls stay in order and wait behind no
+// others. A deal stands in the line of each leg. Callers and callees take turns, and within those their lanes do.
 type lines struct {
-	ring  []*callLine
-	byEnd map[lineEnds]*callLine
+	// ring has the keys of byEnd. Between turns, every line is in both maps.
+	ring   []lineEnds
+	byEnd  map[lineEnds][]*callLine
+	byPair map[linePair]*callLine
+	due    deadlines
 }
 
 type lineEnds struct {
@@ -23,19 +27,48 @@ type lineEnds struct {
 	callee contract.Address
 }
 
-type callLine struct {
+type linePair struct {
 	lineEnds
+	lane uint8
+}
+
+type callLine struct {
+	linePair
 	peer *peerFlow
 	// long has those of its calls that have long timeouts.
 	calls, long waiters
+	// size counts the calls that are not gone, and kinds those of each kind.
+	size  int
+	kinds map[uint64]int
+	// held is since when it has had room, and waited only for the other legs of deals.
+	held time.Time
+	// stands says that it is out of the turn in progress, until one of its calls leaves by another line.
+	stands bool
 }
 
 type waiter struct {
 	op txn.Op
 	ticket
-	since time.Time
-	lines []*callLine
-	gone  bool
+	since, until time.Time
+	lines        []*callLine
+	// place is its index in the deadlines.
+	place int
+	// kind is the same for calls that have the same callees.
+	kind uint64
+	gone bool
+}
+
+// pairsOf returns the pair of a call, or that of each leg.
+func pairsOf(op *txn.Op, caller *Usage) []linePair {
+	if !op.Deal {
+		return []linePair{{lineEnds{caller, op.Peer}, op.Lane}}
+	}
+	legs, _ := txn.DecodeLegs(op.Body)
+	pairs := make([]linePair, len(legs))
+	for i, leg := range legs {
+		pairs[i] = linePair{lineEnds{caller, leg.To}, leg.Lane}
+	}
+	return pairs
 }
 
 func (w *waiter) request(atHome time.Duration, now time.Time) request {
@@ -64,12 +97,22 @@ func (l *callLine) lacksRoom(call request, now time.Time) *remoteFlow {
 	return l.way().lacksRoom(call, now)
 }
 
+// tidy forgets the calls that are gone.
+func (l *callLine) tidy() {
+	isGone := func(w *waiter) bool { return w.gone }
+	l.calls, l.long = slices.DeleteFunc(l.calls, isGone), slices.DeleteFunc(l.long, isGone)
+}
+
 func (l *callLine) way() way { return way{l.peer, l.peer.callees[l.callee.Service]} }
 
-// count counts a call of some size into the line's flows, or with a sign of -1 out.
-func (l *callLine) count(size, sign int) {
+// count counts a call into the line and its flows, or with a sign of -1 out.
+func (l *callLine) count(w *waiter, sign int) {
+	l.size += sign
+	if l.kinds[w.kind] += sign; l.kinds[w.kind] == 0 {
+		delete(l.kinds, w.kind)
+	}
 	p, service := l.peer, l.callee.Service
-	p.inLine, p.bytesInLine = p.inLine+sign, p.bytesInLine+sign*size
+	p.inLine, p.bytesInLine = p.inLine+sign, p.bytesInLine+sign*w.size
 	if p.inLineFor == nil {
 		p.inLineFor = map[string]int{}
 	}
@@ -82,16 +125,27 @@ func (l *callLine) count(size, sign int) {
 	}
 }
 
-func (w *waiter) leave() {
-	w.gone = true
+// count counts a call in as waiting, or with a sign of -1 out.
+func (a *admission) count(w *waiter, sign int) {
 	for _, l := range w.lines {
-		l.count(w.size, -1)
+		l.count(w, sign)
 	}
+	for _, u := range [...]*Usage{w.service, w.box.token, &a.held} {
+		u.inLine = tally{u.inLine.calls + sign, u.inLine.bytes + sign*w.size}
+	}
+}
+
+// leave takes a call out of its lines, which may keep the waiter for a while, but not its payload.
+func (a *admission) leave(w *waiter) (op txn.Op) {
+	heap.Remove(&a.lines.due, w.place)
+	a.count(w, -1)
+	op, w.op, w.gone = w.op, op, true
+	return op
 }
 
 func timeoutOf(op *txn.Op) time.Duration { return cmp.Or(op.Timeout, txn.DefaultTimeout) }
 
-// mustWait reports whether a new call finds a line at one of its callees, or no room.
+// mustWait reports whether a new call finds a line on one of its pairs, or no room.
 func (a *admission) mustWait(op *txn.Op, t *ticket, now time.Time) bool {
 	call := request{timeout: timeoutOf(op), atHome: a.atHome()}
 	for w := range t.ways {
@@ -100,8 +154,8 @@ func (a *admission) mustWait(op *txn.Op, t *ticket, now time.Time) bool {
 		}
 	}
 	if len(a.lines.ring) > 0 {
-		for to := range op.Callees {
-			if a.lines.byEnd[lineEnds{t.service, to}] != nil {
+		for _, pair := range pairsOf(op, t.service) {
+			if a.lines.byPair[pair] != nil {
 				return true
 			}
 		}
@@ -121,100 +175,42 @@ func (w way) lacksRoom(call request, now time.Time) *remoteFlow {
 
 // line puts an admitted call at the end of its lines.
 func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
-	w := &waiter{op: *op, ticket: *t, since: now}
+	patience := a.limits.longWait()
+	if a.unheard.calleeOf(op) != "" {
+		patience = unheardPatience
+	}
+	w := &waiter{op: *op, ticket: *t, since: now, until: now.Add(max(timeoutOf(op), patience))}
 	for to := range op.Callees {
-		l := a.lines.byEnd[lineEnds{t.service, to}]
+		w.kind += maphash.Comparable(hashSeed, to)
+	}
+	for _, pair := range pairsOf(op, t.service) {
+		l := a.lines.byPair[pair]
 		if l == nil {
-			to = contract.Address{Ledger: strings.Clone(to.Ledger), Service: strings.Clone(to.Service)}
-			l = &callLine{lineEnds: lineEnds{t.service, to}, peer: a.peers[to.Ledger]}
-			a.lines.byEnd[l.lineEnds], a.lines.ring = l, append(a.lines.ring, l)
+			to := &pair.callee
+			to.Ledger, to.Service = strings.Clone(to.Ledger), strings.Clone(to.Service)
+			l = &callLine{linePair: pair, peer: a.peers[to.Ledger], kinds: map[uint64]int{}}
+			a.lines.byPair[pair] = l
+			a.lines.await(l)
 		}
 		l.calls, w.lines = append(l.calls, w), append(w.lines, l)
-		if l.count(t.size, 1); timeoutOf(op) >= longTimeout {
+		if timeoutOf(op) >= longTimeout {
 			l.long = append(l.long, w)
 		}
 	}
+	heap.Push(&a.lines.due, w)
+	a.count(w, 1)
 }
 
-// turn lets the calls go that have room now, and refuses those that have waited for too long.
-func (a *admission) turn(now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure)) {
-	// A line that moves goes to the back. The others keep their order, ahead of it.
-	var standing []*callLine
-	ring := a.lines.ring
-	for ; len(ring) > 0; ring = ring[1:] {
-		switch l := ring[0]; {
-		case l.calls.first() == nil:
-			delete(a.lines.byEnd, l.lineEnds)
-		case a.advance(l.calls.first(), now, let, refuse):
-			ring = append(ring, l)
-		default:
-			standing = append(standing, l)
-		}
-	}
-	a.lines.ring = standing
-}
-
-// advance reports whether the first call of a line has left it.
-func (a *admission) advance(
-	w *waiter, now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure),
-) bool {
-	call := w.request(a.atHome(), now)
-	if a.unheard.calleeOf(&w.op) != "" {
-		refusal := a.unheard.refusal(&w.op, call.waited, now)
-		if refusal != nil {
-			w.leave()
-			refuse(&w.ticket, refusal)
-		}
-		return refusal != nil
-	}
-	for _, l := range w.lines {
-		switch full := l.lacksRoom(call, now); {
-		case call.waited > max(call.timeout, a.limits.longWait()) && (full != nil || l.calls.first() != w):
-			w.leave()
-			refuse(&w.ticket, a.backedUp(cmp.Or(full, &l.peer.remoteFlow), l.peer, l.callee))
-			return true
-		case full != nil, l.calls.first() != w:
-			return false
-		}
-	}
-	w.leave()
-	a.route(&w.op, &w.ticket)
-	a.enter(&w.ticket, now)
-	let(&w.op, w.ticket)
-	return true
-}
-
-// shedLines refuses the newest calls of the lines that have more than an equal part of an overloaded flow's limit.
-// A service that has hardly called keeps its few.
-func (a *admission) shedLines(now time.Time, refuse func(*ticket, *ferryv1.Failure)) {
-	var overloaded []*remoteFlow
-	linesOf := map[*remoteFlow][]*callLine{}
-	for _, l := range a.lines.ring {
-		for _, f := range l.way().flows() {
-			if f == nil || f.surplus(f.inLine, now) == 0 {
-				continue
-			}
-			if linesOf[f] = append(linesOf[f], l); len(linesOf[f]) == 1 {
-				overloaded = append(overloaded, f)
+// FirstLine returns the first of the entries' peers for which calls wait in line, or "".
+func (s *Submitter) FirstLine(entries []Entry) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; i < len(entries) && len(s.admission.lines.ring) > 0; i++ {
+		for to := range entries[i].Callees {
+			if p := s.admission.peers[to.Ledger]; p != nil && p.inLine > 0 {
+				return to.Ledger
 			}
 		}
 	}
-	for _, f := range overloaded {
-		lines, kept := linesOf[f], f.limit(now)
-		slices.SortStableFunc(lines, func(x, y *callLine) int { return len(x.calls) - len(y.calls) })
-		for i, l := range lines {
-			part := min(len(l.calls), max(1, kept/(len(lines)-i)))
-			if f.offered[l.caller] <= rareCalls && len(l.calls) <= leastLimit {
-				part = len(l.calls)
-			}
-			for _, w := range l.calls[part:] {
-				if !w.gone {
-					w.leave()
-					f.spilled++
-					refuse(&w.ticket, a.backedUp(f, l.peer, l.callee))
-				}
-			}
-			l.calls, kept = slices.Clone(l.calls[:part]), kept-part
-		}
-	}
+	return ""
 }

@@ -19,14 +19,13 @@ func TestEachCallLeavesItsLinesOnceAndInItsPairsOrderR8(t *testing.T) {
 	timeouts := []time.Duration{time.Second, 10 * time.Second, time.Hour}
 	for seed := range uint64(20) {
 		m, random := newModel(t), rand.New(rand.NewPCG(seed, 0))
-		last, answered, waited := map[lineEnds]uint64{}, map[uint64]int{}, 0
+		last, answered, waited := map[linePair]uint64{}, map[uint64]int{}, 0
 		let := func(op *txn.Op, t ticket) {
-			for to := range op.Callees {
-				if pair := (lineEnds{t.service, to}); last[pair] > t.position {
-					m.Fatalf("with seed %d, call %d to %v left after %d", seed, t.position, to, last[pair])
-				} else {
-					last[pair] = t.position
+			for _, pair := range pairsOf(op, t.service) {
+				if last[pair] > t.position {
+					m.Fatalf("with seed %d, call %d to %v left after %d", seed, t.position, pair.callee, last[pair])
 				}
+				last[pair] = t.position
 			}
 			answered[t.position]++
 			m.release(&t, &Reply{Code: event.Saved})
@@ -39,6 +38,7 @@ func TestEachCallLeavesItsLinesOnceAndInItsPairsOrderR8(t *testing.T) {
 		for position := uint64(1); position <= calls || len(m.lines.ring) > 0; position++ {
 			op := &txn.Op{Kind: txn.Send, Service: fmt.Sprint("s", random.IntN(2)), Timeout: timeouts[random.IntN(3)]}
 			order := random.Perm(len(peers))
+			op.Lane = uint8(position / 7 % 2)
 			if op.Peer = txn.AddressOf(peers[order[0]] + "/desk"); random.IntN(4) == 0 {
 				op.SetLegs([]contract.Leg{{To: op.Peer}, {To: txn.AddressOf(peers[order[1]] + "/desk")}})
 			}
@@ -70,7 +70,7 @@ func TestEachCallLeavesItsLinesOnceAndInItsPairsOrderR8(t *testing.T) {
 				t.Errorf("with seed %d, %s still counts %d calls in line", seed, name, p.inLine)
 			}
 		}
-		if m.admission.held != (Usage{}) || len(m.lines.byEnd) > 0 || waited < calls/4 {
+		if m.admission.held != (Usage{}) || len(m.lines.byEnd)+len(m.lines.byPair)+len(m.lines.due) > 0 || waited < calls/4 {
 			t.Errorf("with seed %d, %d calls waited, and %+v is still held", seed, waited, m.admission.held)
 		}
 	}

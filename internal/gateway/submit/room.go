@@ -58,7 +58,9 @@ func (f *remoteFlow) hasRoom(call request, now time.Time) bool {
 	}
 	f.behind = late || f.isQueued(now) || f.behind && (f.inLine > 0 || f.limit(now) > 0)
 	// Without grants, only a call's outcome can show that a peer which seems silent is holding the others.
-	asks := f.grant.Calls == 0 && now.Sub(f.heard) > leastBlock && now.Sub(f.begun) > leastBlock
+	// And a peer that has stated a queue may say no more until it is called, though all that are left there hang.
+	doubted := f.grant.Calls == 0 || f.stated.Equal(f.heard) && !f.heard.IsZero()
+	asks := doubted && now.Sub(f.heard) > leastBlock && now.Sub(f.begun) > leastBlock
 	if asks || f.open < f.room(call, now) {
 		return true
 	}

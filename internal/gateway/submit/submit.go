@@ -22,6 +22,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/transport/pace"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/event"
@@ -127,6 +128,13 @@ func (s *Submitter) AppHold(now time.Time) time.Duration {
 type Entry struct {
 	Op      txn.Op
 	Failure *ferryv1.Failure
+}
+
+// Callees yields those of an entry that is not refused.
+func (e *Entry) Callees(yield func(contract.Address) bool) {
+	if e.Failure == nil {
+		e.Op.Callees(yield)
+	}
 }
 
 // Add admits the entries in order, numbered from first. Each gets one reply in box, now or later.

@@ -56,11 +56,16 @@ func (s *Submitter) AwaitedPeers() []string {
 	})
 }
 
+func (u *unheard) has(peer string) bool {
+	_, found := slices.BinarySearch(u.peers, peer)
+	return found
+}
+
 // calleeOf returns an unheard peer that an operation calls, or "".
 func (u *unheard) calleeOf(op *txn.Op) string {
 	if len(u.peers) > 0 {
 		for to := range op.Callees {
-			if _, found := slices.BinarySearch(u.peers, to.Ledger); found {
+			if u.has(to.Ledger) {
 				return to.Ledger
 			}
 		}
