@@ -113,10 +113,8 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 	e.Op.Service, e.Failure = grantOf(ctx).service(service)
 	e.Check(0)
 	r := g.await(ctx, e)[0]
-	// A repeated or late cancel is no error: the record tells how the call stands.
-	// Nor is a forgotten key, if the history has its call.
-	if r.Failure != nil && r.Code != event.TooLate && r.Code != event.Forgotten {
-		return nil, 0, cause.ErrorForKey(r.Failure, key)
+	if failure := g.failureOfChange(r, e.Op.Service, key); failure != nil {
+		return nil, 0, cause.ErrorForKey(failure, key)
 	}
 	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.Op.Service, Key: key}, r.Height)
 	if historyLost(failure) {
@@ -128,6 +126,21 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 		return nil, 0, cause.ErrorForKey(cause.Forgotten(), key)
 	}
 	return status, height, nil
+}
+
+// failureOfChange returns nil if the call's record is the answer.
+func (g *gateway) failureOfChange(r submit.Reply, service, key string) *ferryv1.Failure {
+	switch {
+	// A repeated or late cancel is no error: the record tells how the call stands.
+	// Nor is a forgotten key, if the history has its call.
+	case r.Code == event.TooLate, r.Code == event.Forgotten:
+		return nil
+	case r.Code == event.NotFound && g.submitter.Holds(service, key):
+		return cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, waitsRetry,
+			"the call still waits unsaved at this gateway; cancel it again, or withdraw its key")
+	default:
+		return r.Failure
+	}
 }
 
 // Withdraw implements the API.

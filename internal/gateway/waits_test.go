@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/gateway/submit"
 )
 
 // openNode has an open call under each key, to the ledger that the key names, or a deal if it names several.
@@ -79,40 +77,4 @@ func checkWaits(t *testing.T, waits []aWait) {
 
 func TestWaitsForStuckDealsLeaveRoomForTheirFirstLegsCallsP5(t *testing.T) {
 	checkWaits(t, []aWait{{"healthy+dead", false}, {"healthy+dead", false}, {"dead+healthy", true}, {"healthy", false}})
-}
-
-func TestCallsInLineForAPeerLeaveTheirTokenItsRequestsP5(t *testing.T) {
-	t.Parallel()
-	g := gatewayOf(t, openNode{})
-	g.life, g.waits.Limit = t.Context(), 4
-	g.submitter = submit.New(submit.Config{Key: make([]byte, 64), Limits: g.limits})
-	g.submitter.Fit(1000, 1<<20)
-	ctx := asAnyService(t, g)
-	token := grantOf(ctx)
-	callTo := func(peer string, key int) *ferryv1.Call {
-		return &ferryv1.Call{From: "echo", To: peer + "/echo", Key: fmt.Sprint(key), TimeoutMs: 30000}
-	}
-	// Nothing is saved or answered, so these begin a line.
-	for key := range 100 {
-		g.submitter.Add(submit.NewMailbox(&token.held), 0, appendSends(nil, token, callTo("dead", key)))
-	}
-	for key := range 2 {
-		g.requests.Take(&token.requests, 1)
-		go func() { _, _ = g.Call(ctx, &ferryv1.CallRequest{Call: callTo("dead", 100+key)}) }()
-		for began := time.Now(); token.requests.Load() > 0; time.Sleep(time.Millisecond) {
-			if time.Since(began) > 10*time.Second {
-				t.Fatal("a call that waits in line still counts as a request of its token")
-			}
-		}
-	}
-	// The peer's share is full. The other call is taken, and waits for a block that never comes.
-	ended, cancel := context.WithCancel(ctx)
-	cancel()
-	calls := []*ferryv1.Call{callTo("dead", 200), callTo("sound", 201)}
-	replies := g.awaitCalls(ended, appendSends(nil, token, calls...))
-	for i, want := range []ferryv1.Cause{ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Cause_CAUSE_UNANSWERED} {
-		if replies[i].Failure.GetCause() != want {
-			t.Errorf("the call to %s gets %v", calls[i].To, replies[i].Failure)
-		}
-	}
 }

@@ -5,3 +5,6 @@ An independent tester, a model, sent a call with a timeout of 1 s behind one wit
 Only the head of a line was timed. Now every call in line has its place in one heap of deadlines.
 
 `TestACallIsRefusedAtItsTimeoutWhereverItStandsR8` shows it.
+
+The same tester cancelled a call that was in line, was told `NOT_FOUND` and never to retry, and saw it execute. A gateway that still holds the call now answers `BACKPRESSURE`, which is retried. It finds calls by its table of resends, which has none with `after`.
+`TestACancelThatPassesItsCallInLineMayBeSentAgain` shows that.

@@ -79,6 +79,14 @@ func (r resends) hold(op *txn.Op, t *ticket) *heldCall {
 	return held
 }
 
+// Holds reports whether a call waits for its block or in line. It knows none that must follow another.
+func (s *Submitter) Holds(service, key string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := s.admission.resends[placeOf(&txn.Op{Service: service, Key: key})]
+	return held != nil && held.key == key
+}
+
 // answer gives a call's reply to its resends, which saved nothing themselves.
 func (r resends) answer(held *heldCall, reply Reply) {
 	if held == nil {
