@@ -10,14 +10,32 @@ I first took it for the stolen time. But those blocks are small, and run in mill
 ## The causes
 
 1. **The slow node was seconds behind before it was needed.** It took three syncs in turn for each block: the watermark, the log, and the next decision. That is as long as the interval, so it never made up a delay. It copies only once it is 16 blocks behind, or slow to run them.
-2. **It was passed over as a proposer, although it was needed to skip its own round.** It stays [late](staying-level.md) for 4 s, which is about as long as a restart takes. Its own round costs it two syncs, and the next one six.
+2. **It started a new machine for each of those blocks,** since a decision from a peer ends the last one. The start and the precommit took a sync each. It gave that machine 100 ms before it asked for the decision, which then ended it again.
+3. **It was passed over as a proposer, although it was needed to skip its own round.** It stays [late](staying-level.md) for 4 s, which is about as long as a restart takes. Its own round costs it two syncs, and the next one six.
 
 ## What changed
 
 | Change | Saves |
 |---|---|
 | A block that the others attested first is stored while its watermark is synced. The node never signs it, so a crash leaves what copying that block from a peer would. | One sync of three, in each block that a node is behind with. |
+| A node starts no machine for a block that over a third have attested, for one patience. It asks for that decision and the next ones at once. | Two syncs and a wait, in each such block. |
 | A late or silent proposer is waited for if the validators that sign have no seat to spare. | Four syncs at one height in four, and a second skipped round where the two are neighbours. |
+
+## Figures
+
+Each run of `needed` restarts a drawn node four times. These are the waits for the first block after each stop, on four cores that other work shared.
+
+| Seconds | Before | After |
+|---|---|---|
+| Seed 3 | 3.2, 2.5, 2.3, 2.2 | 0.4, 0.7, 0.6, 1.0 |
+| Seed 5 | 3.0, 2.9, 3.1 | 0.6, 0.4, 0.3 |
+| Seed 7, whose first stop is the slow node's own | 5.2, 2.5, 2.4 | **3.8**, 0.6, 0.9 |
+| Calls within 2.5 s, for those seeds | 86, 87, 85% | 100, 100, 95% |
+
+Without the second change the waits were 0.4 to 1.3 s in three runs, and 0.9 to 2.4 s in four with more work beside them. Those leave out stops that followed the slow node's own, and the three had no sync before a precommit for nothing. The other changes were not timed apart.
+Two more runs of the last build were made at once, at a load average of 180, and had blocks of 7 s. The old build had one such run.
+
+**A slow node that has itself just been restarted** took over 7 s to get level, so a second stop in that time still halts the ledger for 3 to 4 s. While it is needed, a block takes 0.3 to 0.7 s.
 
 ## What was not done
 
