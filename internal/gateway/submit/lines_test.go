@@ -70,7 +70,8 @@ func TestEachCallLeavesItsLinesOnceAndInItsPairsOrderR8(t *testing.T) {
 				t.Errorf("with seed %d, %s still counts %d calls in line", seed, name, p.inLine)
 			}
 		}
-		if m.admission.held != (Usage{}) || len(m.lines.byEnd)+len(m.lines.byPair)+len(m.lines.due) > 0 || waited < calls/4 {
+		left := len(m.lines.byEnd) + len(m.lines.byPair) + len(m.lines.due)
+		if m.admission.held != (Usage{}) || left > 0 || waited < calls/4 {
 			t.Errorf("with seed %d, %d calls waited, and %+v is still held", seed, waited, m.admission.held)
 		}
 	}
