@@ -361,7 +361,7 @@ The rows for hosts cover those 75. For the buckets' twelve the report has only t
 
 The other eleven hubs carried their 13 to 15 MB/s in blocks of 2.3 to 2.9 MB on average, and of 11 MB at most.
 
-## What stands in the way now
+## What stood in the way then
 
 **One hub carries about 20 MB/s, and the manifest asks about 27 of it.** From 50 to 62 s `hub-0`'s blocks took 49 ms a MB from cut to attestation, one after another. It would need under 37.
 Over the cut-off its mean block had 5.2 MB and took 353 ms. At its median node, deciding took 76 ms of that and the copy 204.
@@ -372,14 +372,4 @@ So the copy is still the largest part, at 28 ms a MB beyond a small one's 60, al
 2. **Why calls waited to leave `hub-1`.** `busy-hub` with one starved node may show it on one machine.
 3. **Cheaper blocks,** as before. A bucket on a busy host still misses the target in every window.
 
-## The fourth question
-
-Since the third table a hub [copies shards](shards.md), [bounds its blocks](bounded-blocks.md), [runs more of a block before its cut](hub-turn.md), and [does without a slow node](staying-level.md). On one machine it carries 40 MB/s.
-**Does the cut-off now meet the target among 300 members, where some hosts are slow and the links are long, and if not, what is last?** One machine has neither, and holds an eighth of the members. That takes the third trial's 88 hosts.
-
-## The fifth question
-
-Since then a gateway's window follows its ledger's room, calls wait unsaved at their source, gateways time workers' calls, and a cold start asks its busiest peers first.
-**Do the manifest and the power cut now pass at full size? And does the target hold with a hub that clears payments across an ocean of 400 ms?** Both rest on slow hosts and long links, so they take the same 88 hosts.
-
-**A last question: is a hub's bucket on a busy host still too slow, now that it takes a third of the bytes?** That takes the first two trials' 76 hosts.
+The trials after those changes are in [a hub of 40 MB/s at full size](hub-at-full-size.md).
