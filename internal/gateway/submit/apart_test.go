@@ -1,11 +1,13 @@
 package submit
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -124,4 +126,20 @@ func TestAPeerWhoseLastWordWasAQueueIsAskedAgainR8(t *testing.T) {
 	if m.pass(2 * time.Second); len(m.held) != 1 {
 		t.Error("no call has gone, so the peer has no cause to say that those calls only hang")
 	}
+}
+
+func TestAResendOfASavedCallReachesItsLedgerInAnOutageR7(t *testing.T) {
+	m := withFull(t, 10*time.Second, "dead")
+	call := &txn.Op{Kind: txn.Send, Service: "busy", Key: "k", Peer: txn.AddressOf("dead/desk"), Timeout: m.timeout}
+	m.peers["dead"].open--
+	if m.take(call); len(m.held) != 1 {
+		t.Fatal("the first attempt found no room")
+	}
+	m.release(&m.held[0].ticket, &Reply{Code: event.Saved})
+	m.take(call)
+	var wrong error
+	if m.pass(5 * time.Second); len(m.held) == 1 {
+		wrong = errors.New("the resend still waits for room that it does not need")
+	}
+	openbug.Shows(t, "A resend of a saved call waits like a new call", wrong)
 }
