@@ -2,6 +2,10 @@
 
 [Performance](../docs/review/performance.md) has the present figures, and explains the terms. A figure in bold missed a target.
 
+## Release 0.7.0
+
+Its trials among 300 members are in [where the time goes](where-the-time-goes.md), and those of overload in [sound calls](sound-calls.md#the-targets). `instant-small` uploaded 70, 72 and 68 KB a call, and restores ran at 0.65 to 0.85 of 0.6.0's rate.
+
 ## Release 0.5.0
 
 *Now* is 0.5.0, the fifth release, `3cac4e4d`, or a build that led up to it. *Before* is 0.4.0, `31ec329`. The fixes of 0.6.0 had [their own costs](cost-of-the-fixes.md).

@@ -179,7 +179,7 @@ It also had a node of `hub-9`, whose blocks then took 200 to 700 ms for 3 to 5 M
 
 ## Is it the bound on blocks that costs the hub?
 
-`hub-9`'s blocks stayed small while it fell behind, so I guessed that [its room](bounded-blocks.md) was too tight. The same hosts ran the first 75 s of `instant` four times in a row, with seed 100161. Three had `87eeace6` or a merge just after it, with another `leastTurn`.
+`hub-9`'s blocks stayed small while it fell behind, so I guessed that [its room](bounded-blocks.md) was too tight. The same hosts ran the first 75 s of `instant` four times in a row, with seed 100161. Three had a merge just after `87eeace6`, with another `leastTurn`.
 
 | In the order that they ran | Stolen | Calm: within 2.5 s | Cut-off: within 2.5 s | Its p50, p99, p99.9, s | Refused, expired, stalled | CPU a call, ms | Uploaded, KB |
 |---|---|---|---|---|---|---|---|
@@ -204,7 +204,14 @@ No call was refused, expired or stalled. The clearing hub was not among the eigh
 
 ## Are buckets on busy hosts still too slow?
 
-SHARED
+That takes the first two trials' 76 hosts. It is `d695e66e` with seed 100169, on hosts with 17% stolen. **It missed the target in every window.**
+
+|  | Calm | Cut-off | Patching | Silent-host | Lost-host |
+|---|---|---|---|---|---|
+| p50, p99, p99.9, ms | 983, 2,173, 2,891 | 1,243, 6,816, never | 1,041, 5,464, 10,579 | 941, 1,958, 2,616 | 905, 2,241, 4,121 |
+| Heard within 2.5 s | 99.65% | 89.56% | 94.63% | 99.86% | 99.29% |
+
+Over the run that is 96.3%, where the second trial had 83% on hosts with 15% stolen. It refused 1,572 calls, and none expired or stalled. The hubs' blocks took 66 ms and 57 more a MB, so a bucket on a busy host still bounds its hub.
 
 ## Past the limits
 
