@@ -842,6 +842,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
+- [lost-rounds-end-the-judging](lost-rounds-end-the-judging.md): Rounds that were lost for other reasons let slow handlers through.
 - [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
 - [slow-validator-stays-behind](slow-validator-stays-behind.md): A validator that fell behind copied the whole state again and again.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.

@@ -52,6 +52,8 @@ type ballot struct {
 	drafted bool
 	// nextLook is when this node, as a proposer, looks for another part.
 	nextLook time.Time
+	// lenientFrom is the first round in which no trial is judged. It is zero until one has been.
+	lenientFrom int32
 	// repeated says that the last votes of a machine that has stopped were cast again.
 	repeated bool
 	// skipped has the proposers that were not waited for.

@@ -1,6 +1,9 @@
 package decide
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // judgeEvery is how often a trial that has lasted is looked at.
 const judgeEvery = 20 * time.Millisecond
@@ -50,12 +53,13 @@ func (n *Node) overruns() int32 {
 	return n.machine.overruns
 }
 
-// judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer. After each validator has
-// had a turn none fails, so that the height ends.
+// judgeTrial fails a trial whose slow handlers have taken so long, and may take much longer. None fails after each
+// validator has had a turn since the first that lasted so long, so that the height ends.
 func (n *Node) judgeTrial(tolerated time.Duration) {
-	t := n.facts.Trial
+	b, t := n.ballot, n.facts.Trial
 	running := !t.Began.IsZero() && !t.Passed && !t.Failed
-	if running && int(n.round()) < len(n.ballot.Turns) && n.due(t.Began.Add(tolerated)) {
+	if running && (b.lenientFrom == 0 || n.round() < b.lenientFrom) && n.due(t.Began.Add(tolerated)) {
+		b.lenientFrom = cmp.Or(b.lenientFrom, n.round()+int32(len(b.Turns)))
 		n.do(Judge{tolerated})
 		n.wakeBy(n.facts.Now.Add(judgeEvery))
 	}
