@@ -142,6 +142,19 @@ func TestACallThatEndsEveryStreamStallsW6(t *testing.T) {
 	}), 4+stallBlocks)
 }
 
+// Four streams end with the call in hand, and then every block is full. The next copy's vote waits for room.
+func TestACallWhoseTriesAreSpentOutlastsCrowdedBlocksW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 1, 0)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	for name := uint32(1); name <= 4; name++ {
+		f.b.Do(renewalOf(f.yeses(f.newShift(name), 0, 0)[0], false))
+	}
+	f.b.Env.PassedOver = []string{"a"}
+	// Only the first block follows one that had room. The rest count for an eighth, so there is still a limit.
+	f.equal(f.blocksUntilStalled(func(int) []txn.Op { return nil }), 1+8*(stallBlocks-1))
+}
+
 // Each stream has the call for one block, and the last is at work on another run for a whole limit.
 func TestASoundCallOutlastsSeveralBrokenConnectionsW6(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())

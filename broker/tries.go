@@ -24,7 +24,7 @@ type tries struct {
 	sinceMs int64
 	// timed says that its gateway has asked for the call to stall, once that try has lasted a limit.
 	timed bool
-	// excusedMs is the stall clock's when the call began to wait for a vote.
+	// excusedMs is the stall clock's when the call began to wait for a vote, or later when its tries were spent.
 	excusedMs int64
 	// holder names the shift that last served the pair.
 	holder uint32
@@ -65,7 +65,10 @@ func (w *workerRecord) isAtWorkOn(p *pair, round uint64) bool {
 func (b *Block) heldUp(p *pair) time.Duration {
 	c := b.stall()
 	ms := c.nowMs - max(p.heldSinceMs, p.tries.sinceMs)
-	if !b.isTimed(p) {
+	if p.tries.areSpent() {
+		// No gateway can hold this clock for a vote that waits for a block.
+		ms -= c.excusedMs - p.tries.excusedMs
+	} else if !b.isTimed(p) {
 		// No worker is offered a call before its block is final.
 		heardMs := max(p.heldSinceMs-p.tries.excusedMs, b.worker(p.name.To).attendedMs)
 		ms = min(ms, c.workersMs()-heardMs) - b.env.Finality.Milliseconds()
@@ -96,6 +99,9 @@ func (b *Block) noteTry(w *workerRecord, p *pair, op *txn.Op) {
 		t.count++
 	}
 	t.round, t.sinceMs, t.timed = op.Round, b.stall().agoMs(op.Timeout), op.Kind == txn.Sign
+	if t.areSpent() {
+		t.excusedMs = b.stall().excusedMs
+	}
 	b.touch(p)
 }
 
