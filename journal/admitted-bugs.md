@@ -78,7 +78,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N65 | An old large record ends state sync | Fixed | [Entry](bugs/old-large-record-still-ends-state-sync.md), `TestALiftSplitsARecordThatStateSyncWouldRefuse` |
 | N66 | A clock that jumps expires calls | Not a bug | The fault model allows it, and both ends agree (N142) |
 | N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Open: "A gateway that was down while", `TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed`. Not reached: a relay that lacks the record key of a ledger which is not on CometBFT |
-| N68 | A ledger that stopped with a locked block cannot be lifted | Known issue | "A ledger under rules 4 or older cannot be lifted", `TestR17ALedgerThatStoppedWithALockedBlockIsLifted`. A ledger of `31ec329` under load met it in four of seven stops that followed the manual. `TestR17NoNodeLiftsItsLedgerOverALockedBlock` requires the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
+| N68 | A ledger that stopped with a locked block cannot be lifted | [Fixed since](bugs/locked-block-bars-a-lift.md) | "A ledger under rules 4 or older cannot be lifted", `TestR17ALedgerThatStoppedWithALockedBlockIsLifted`. A ledger of `31ec329` under load met it in four of seven stops that followed the manual. `TestR17NoNodeLiftsItsLedgerOverALockedBlock` requires the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
 | N69 | Long silences on a starved machine | Speed | |
 | N70 | A surge's first seconds are saved and expire | Known issue | "The first seconds of a surge", `TestASurgeAtASlowWorkerIsRefusedBeforeItsCallsExpire` |
 | N71 | Refusals outlast a flood | Speed | |

@@ -27,7 +27,7 @@ and each engine decides whether to go on:
   same and none is ahead, the node writes the height to a file, and votes. The file tells its own locks from the earlier release's after a crash.
 
 A lock alone could be finished under the new rules, if no node had run the block. But no node can know that of a sibling whose disk was lost, and
-the fourth release can always finish the block, so refusing costs little.
+the fourth release can always finish the block, so refusing costs little. That was wrong on both counts: [a lock no longer bars a lift](bugs/locked-block-bars-a-lift.md).
 
 ## What went wrong
 

@@ -45,6 +45,8 @@ type chain struct {
 	// rules are those of the next block, and services counts those that it begins with.
 	rules    uint32
 	services int
+	// lifted is the block that the node has agreed to lift, or zero.
+	lifted int64
 	// fence is that of the last block or the next.
 	fence offsite.Grade
 	// started says that the host has a state.

@@ -218,7 +218,6 @@ func (n *node) resume() error {
 	}
 	n.seating.seat()
 	err := n.recallVotes()
-	n.resumedLocked = n.core.Votes().BacksABlock()
 	n.backfill()
 	return err
 }

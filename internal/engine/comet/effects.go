@@ -54,7 +54,7 @@ func (n *node) perform(effect any) error {
 	case decide.Report:
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
-		e.InDoubt = n.disk.hindsight.IsInDoubt()
+		e.InDoubt, e.Lifted = n.disk.hindsight.IsInDoubt(), n.chain.lifted
 		encoded, _ := json.Marshal(e) // every field has a type that marshals
 		n.broadcast(reportMessage, e.Height, encoded)
 

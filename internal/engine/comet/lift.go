@@ -13,26 +13,41 @@ import (
 
 // A ledger under rules that this program no longer runs is lifted: its next block is under broker.OldestRules. An
 // earlier release would give that block another result, so a node runs it only once every node has said that it has
-// this release, and holds nothing that the earlier one left unfinished. Until then it can only copy, which is all that
-// it needs if the ledger has left those rules without it. See journal/lifting.md.
+// this release, and a quorum that it has not run that block. Until then it can only copy, which is all that it needs
+// if the ledger has left those rules without it.
+//
+// A lock is no obstacle, since votes name a block's transactions and not its result. No two results are attested,
+// since each node's watermark lets it sign only one. See journal/lifting.md.
 
 // liftNote names a lift. An earlier release may have agreed to lift the same block, to other rules.
 func liftNote(height int64) string { return fmt.Sprintln(height, broker.OldestRules) }
 
-// liftFile has the note of the lift that this node has agreed to. It is written before the node votes there,
-// so a lock or a decision that has no such note is the earlier release's.
+// liftFile has the note of the lift that this node has agreed to. It is written before the node runs that block,
+// so a result that has no such note is the earlier release's.
 func (c *Config) liftFile() string { return filepath.Join(c.DataDir, "consensus", "lift") }
+
+// agreedLift returns the height in the node's note, or zero.
+func (c *Config) agreedLift() (int64, error) {
+	note, err := files.Read(c.Disk, c.liftFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	var height int64
+	if _, other := fmt.Sscan(string(note), &height); other != nil || string(note) != liftNote(height) {
+		return 0, err
+	}
+	return height, err
+}
 
 // unlessLifted passes on what the broker says of the next block, but for a lift that this node has agreed to.
 func (c *chain) unlessLifted(unrunnable error) error {
-	if !errors.Is(unrunnable, broker.ErrMustLift) {
+	switch {
+	case !errors.Is(unrunnable, broker.ErrMustLift):
 		return unrunnable
-	}
-	agreed, err := files.Read(c.cfg.Disk, c.cfg.liftFile())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && string(agreed) != liftNote(c.height()+1) {
+	case c.lifted != c.height()+1:
 		return outgrown{unrunnable}
 	}
-	return err
+	return nil
 }
 
 var upgradeFirst = fmt.Sprintf("run every node on a release whose `ferry version` lists rules %d and %d, and use its "+
@@ -42,10 +57,14 @@ func (n *node) awaitsLift() bool {
 	return n.ballot != nil && errors.Is(n.ballot.unrunnable, broker.ErrMustLift)
 }
 
-// liftsTo is the rules that this node would lift the ledger to, or zero while it must not.
+// hasRunNext reports whether the node may have signed a result of the block that follows its last.
+func (n *node) hasRunNext() bool { return n.disk.marked() > n.chain.height() }
+
+// liftsTo is the rules that this node lets the ledger be lifted to, or zero while it must not. A signature that is in
+// no watermark would not keep it from signing the lift too.
 func (n *node) liftsTo() uint32 {
-	unfinished := n.awaitsLift() && (n.resumedLocked || n.ballot.decision != nil || n.disk.marked() > n.chain.height())
-	if n.ballot == nil || unfinished {
+	unmarked := n.hasRunNext() && n.disk.marked() > int64(n.disk.watermark.Mark().Height)
+	if n.ballot == nil || n.awaitsLift() && unmarked {
 		return 0
 	}
 	return broker.OldestRules
@@ -56,22 +75,24 @@ func (n *node) unlifted() string {
 	if !n.awaitsLift() {
 		return ""
 	}
-	if n.liftsTo() == 0 {
-		return fmt.Sprintf("%v, and block %d was begun under them; unless this node can copy that block, %s",
-			n.ballot.unrunnable, n.ballot.height, upgradeFirst)
-	}
+	b := n.ballot
 	var unready []string
 	for i, p := range n.peers {
 		report, connected := n.core.Heard(i)
-		if !p.gone && (!connected || report.LiftsTo != broker.OldestRules || report.Decided > n.chain.height()) {
+		isAhead := report.Height >= b.height || report.Decided > b.height
+		if !p.gone && (!connected || report.LiftsTo != broker.OldestRules || isAhead) {
 			unready = append(unready, p.name)
 		}
 	}
-	if unready == nil {
-		return ""
+	switch {
+	case n.hasRunNext() || n.core.NextIsCopied() || unready == nil && !n.core.NextIsUnrun():
+		return fmt.Sprintf("%v, and block %d was begun under them; unless this node can copy that block, run every "+
+			"node on its earlier release again, and stop each with a signal", b.unrunnable, b.height)
+	case unready != nil:
+		return fmt.Sprintf("%v, and it lifts the ledger to rules %d only once every node is ready to: start %s on "+
+			"this release too, or else %s", b.unrunnable, broker.OldestRules, strings.Join(unready, ", "), upgradeFirst)
 	}
-	return fmt.Sprintf("%v, and it lifts the ledger to rules %d only once every node is ready to: start %s on this "+
-		"release too, or else %s", n.ballot.unrunnable, broker.OldestRules, strings.Join(unready, ", "), upgradeFirst)
+	return ""
 }
 
 // lift makes the next block runnable, if the ledger needs that and every node is ready.
@@ -83,6 +104,7 @@ func (n *node) lift() error {
 	if err := files.Replace(n.cfg.Disk, n.cfg.liftFile(), []byte(liftNote(height))); err != nil {
 		return fmt.Errorf("record the lift: %w", err)
 	}
+	n.chain.lifted = height
 	n.cfg.Logger.Info("lifting the ledger", "rules", broker.OldestRules, "height", height)
 	n.ballot.close(hash{})
 	n.stopBackfill()

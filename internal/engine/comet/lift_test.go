@@ -3,7 +3,6 @@ package comet_test
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,37 +65,11 @@ func TestR17NoNodeLiftsItsLedgerBesideOneOfAnEarlierRelease(t *testing.T) {
 	o.audit(0, o.save(0))
 }
 
-func TestR17NoNodeLiftsItsLedgerOverALockedBlock(t *testing.T) {
-	o := stoppedOlder(t)
-	locked := map[int]bool{}
-	o.drop(func(p *comet.Packet) bool {
-		forBlock := p.Kind() == "precommit" && !p.ForNothing()
-		if forBlock {
-			locked[p.From] = true
-		}
-		return forBlock
-	})
-	o.start(o.all()...)
-	o.await("a node is locked", func() bool { return len(locked) > 0 })
-	o.stop(o.all()...)
-	// Without its record of the lift, a node takes the lock for the earlier release's.
-	move := func(from, to string) {
-		for _, node := range o.all() {
-			dir := filepath.Join(o.data(node), "consensus")
-			_ = os.Rename(filepath.Join(dir, from), filepath.Join(dir, to)) // a slow node has none yet
-		}
+// forgetNotes makes all that the stopped nodes have done look like an earlier release's work.
+func (o *older) forgetNotes() {
+	for _, node := range o.all() {
+		o.check(os.RemoveAll(filepath.Join(o.data(node), "consensus", "lift")))
 	}
-	move("lift", "aside")
-	o.start(o.all()...)
-	var refusing []int
-	o.locked(func() { refusing = slices.Collect(maps.Keys(locked)) })
-	o.awaitReason("block 1 was begun under them", refusing...)
-
-	o.stop(o.all()...)
-	move("aside", "lift")
-	o.heal()
-	o.start(o.all()...)
-	o.audit(0, o.save(0))
 }
 
 func TestR17ALedgerThatStoppedWithALockedBlockIsLifted(t *testing.T) {
@@ -110,22 +83,55 @@ func TestR17ALedgerThatStoppedWithALockedBlockIsLifted(t *testing.T) {
 	o.start(o.all()...)
 	o.await("a node is locked", func() bool { return locked })
 	o.stop(o.all()...)
-	for _, node := range o.all() {
-		// An earlier release leaves its lock with no note of a lift.
-		o.check(os.RemoveAll(filepath.Join(o.data(node), "consensus", "lift")))
-	}
+	o.forgetNotes()
 	o.heal()
 	o.start(o.all()...)
-	var wrong error
-	o.until("the ledger answers, or a node refuses to lift it", func() bool {
-		for _, node := range o.all() {
-			if reason := o.waiting[node].Load().(string); strings.Contains(reason, "block 1 was begun under them") {
-				wrong = errors.New(reason)
-			}
+	o.audit(0, o.save(0))
+}
+
+// runOnly has some nodes sign block 1, and then leaves them with its decision and no result.
+func (o *older) runOnly(nodes ...int) {
+	signed := map[int]bool{}
+	o.drop(func(p *comet.Packet) bool {
+		if p.Kind() == "signature" {
+			signed[p.From] = true
 		}
-		return wrong != nil || o.answers(0)
+		decides := p.Kind() == "precommit" && !p.ForNothing() || p.Kind() == "decision"
+		return p.Kind() == "signature" || decides && !slices.Contains(nodes, p.To)
 	})
-	openbug.Shows(t, "A ledger under rules 4 or older cannot upgrade offline if it stopped within a block", wrong)
+	o.start(o.all()...)
+	o.await("those nodes have signed block 1", func() bool { return len(signed) == len(nodes) })
+	o.stop(o.all()...)
+	o.forgetNotes()
+	for _, node := range nodes {
+		o.check(os.RemoveAll(filepath.Join(o.data(node), "ledger")))
+	}
+	o.heal()
+}
+
+func TestR17ABlockThatTooFewHaveRunToAttestIsLiftedByTheOthers(t *testing.T) {
+	o := stoppedOlder(t)
+	o.runOnly(3)
+	before := len(o.log.String())
+	o.start(o.all()...)
+	o.audit(3, o.save(3))
+	if strings.Contains(o.log.String()[before:], `lifting the ledger" node=3`) {
+		t.Error("node 3 ran a block that it may have signed under older rules")
+	}
+}
+
+// With one that lies, those two have attested the block.
+func TestR17NoNodeLiftsABlockThatOverAThirdHaveRun(t *testing.T) {
+	o := stoppedOlder(t)
+	o.runOnly(2, 3)
+	lifts := strings.Count(o.log.String(), "lifting the ledger")
+	o.start(o.all()...)
+	o.awaitReason("block 1 was begun under them", o.all()...)
+	if strings.Count(o.log.String(), "lifting the ledger") > lifts {
+		t.Error("a node lifted it")
+	}
+	openbug.Shows(t, "A ledger under rules 5 or older needs its earlier release once more if its nodes were killed",
+		errors.New(o.waiting[0].Load().(string)))
 }
 
 func TestR17AnEmptyNodeJoinsALedgerThatHasLeftTheRulesOfItsGenesis(t *testing.T) {

@@ -94,8 +94,6 @@ type node struct {
 	// whole says that the history has no gap.
 	whole, tidied                         bool
 	stopSearch, stopCopying, stopBackfill func()
-	// resumedLocked says that CometBFT's log showed a lock when the node last resumed.
-	resumedLocked bool
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
@@ -173,6 +171,9 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 
 func (n *node) start() (err error) {
 	defer kv.Catch(&err)
+	if n.chain.lifted, err = n.cfg.agreedLift(); err != nil {
+		return fmt.Errorf("read the note of a lift: %w", err)
+	}
 	if err := n.resume(); err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type Report struct {
 	ClockUs int64 `json:"clock_us"`
 	// LiftsTo, if set, is the rules to which it is ready to lift a ledger that is under older ones.
 	LiftsTo uint32 `json:"lifts_to,omitempty"`
+	// Lifted, if set, is the block that it has agreed to lift. Its result there is not an earlier release's.
+	Lifted int64 `json:"lifted,omitempty"`
 	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
 	Wanted int64 `json:"wanted,omitempty"`
 	// CoreWait is as in Ballot.

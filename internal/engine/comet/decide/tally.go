@@ -108,11 +108,6 @@ func (t *Tally) Add(vote Vote) {
 // Backs reports whether a quorum has prevoted for this block.
 func (t *Tally) Backs(block BlockID) bool { return t.backed[block] }
 
-// BacksABlock reports whether a quorum has prevoted for a block, so that a validator may be locked on it.
-func (t *Tally) BacksABlock() bool {
-	return slices.ContainsFunc(t.votes, func(vote Vote) bool { return vote.Block != BlockID{} && t.backed[vote.Block] })
-}
-
 // All lists the votes in the order of their steps.
 func (t *Tally) All() []Vote {
 	byStep := func(a, b Vote) int { return cmp.Compare(a.Number(), b.Number()) }
