@@ -231,6 +231,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
+- [failed-renewal-discards-good-credentials](failed-renewal-discards-good-credentials.md): An outage of the token service halted a ledger whose credentials were still good.
 - [failed-rotation-leaves-its-keys](failed-rotation-leaves-its-keys.md): A rotation that was never sent left its new keys.
 - [failed-sign-passes-for-a-signed-settlement](failed-sign-passes-for-a-signed-settlement.md): After a `settlement sign` that failed, `restore` said that one was signed.
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
@@ -384,6 +385,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
 - [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
+- [locked-block-bars-a-lift](locked-block-bars-a-lift.md): A ledger that had stopped within a block could not upgrade offline.
 - [locked-problem-stops-every-pair](locked-problem-stops-every-pair.md): A locked problem stopped the PostgreSQL connector.
 - [locked-rows-take-every-connection](locked-rows-take-every-connection.md): Locked rows took every connection of the PostgreSQL connector.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
@@ -519,6 +521,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
+- [one-store-holds-up-the-others](one-store-holds-up-the-others.md): One faulty validator held up the others through its own bucket.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-token-fills-its-gateway](one-token-fills-its-gateway.md): One token could fill its gateway's memory, its connections and its link.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -112,17 +113,28 @@ func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool
 
 // look finds the last two checkpoints that the present validators have signed for the present nodes.
 func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (standing, error) {
-	seen := standing{root: root, readers: k.Readers(), at: time.Now(), checked: upTo}
-	all, areEnough := k.everywhere(), vouched
+	asked := standing{root: root, readers: k.Readers(), at: time.Now(), checked: upTo}
+	owners, err := k.everywhere().readOwners(ctx, root)
+	if err != nil {
+		return asked, err
+	}
+	k.owners = owners
+	k.surveyed.forgetBefore(asked.at.Add(-surveyEvery / 2))
+	seen, err := Hedged(ctx, *k.Site, func(ctx context.Context, all Site) (standing, error) {
+		return k.lookIn(ctx, folder{&all, k.generation}, asked)
+	})
+	if err != nil {
+		return asked, err
+	}
+	k.config.Metrics.latest.Set(float64(seen.height))
+	return seen, nil
+}
+
+func (k *Keeper) lookIn(ctx context.Context, all folder, seen standing) (standing, error) {
+	root, areEnough := seen.root, vouched
 	if k.Archive().IsSpread() {
 		areEnough = isQuorum
 	}
-	owners, err := all.readOwners(ctx, root)
-	if err != nil {
-		return seen, err
-	}
-	k.owners = owners
-	k.surveyed.forgetBefore(seen.at.Add(-surveyEvery / 2))
 	manifests, heights, err := all.manifests(ctx)
 	for _, height := range heights {
 		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
@@ -139,26 +151,24 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 			break
 		}
 		seen.height, seen.size = height, c.size
-		if seen.whole, err = k.margin(root).holds(ctx, c, readable, seen.checked); err != nil {
+		if seen.whole, err = k.margin(all, root).holds(ctx, c, readable, seen.checked); err != nil {
 			return seen, err
 		}
 	}
-	if err != nil {
-		return seen, err
-	}
-	k.config.Metrics.latest.Set(float64(seen.height))
-	return seen, nil
+	return seen, err
 }
 
 // findRival looks for a later generation, as a rehearsal by 0.7.0 may leave. Every reader would then refuse.
 func (k *Keeper) findRival(ctx context.Context, root route.TrustRoot) {
-	r, err := Read(ctx, *k.Site, k.config.Verifiers, []route.TrustRoot{root})
-	if err != nil {
-		return // The survey meets the same failure.
-	}
-	latest, _, err := r.begunAfter(k.generation)
+	latest, err := Hedged(ctx, *k.Site, func(ctx context.Context, all Site) (latest generation.Generation, _ error) {
+		r, err := Read(ctx, all, k.config.Verifiers, []route.TrustRoot{root})
+		if err == nil {
+			latest, _, err = r.begunAfter(k.generation)
+		}
+		return latest, err
+	})
 	if err != nil && !errors.Is(err, ErrWhichGeneration) {
-		return
+		return // The survey meets the same failure.
 	}
 	if k.rival = ""; latest != k.generation {
 		k.rival = fmt.Sprintf("the archive has a later generation than this node's, as a rehearsal leaves: if the "+

@@ -51,7 +51,10 @@ func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 	if err != nil {
 		return err
 	} else if seat.Key == nil {
-		if found, err := k.everywhere().Gates(ctx, k.generation); !areQuorum(found.started, seat.Root) {
+		found, err := Hedged(ctx, *k.Site, func(ctx context.Context, all Site) (Stopped, error) {
+			return all.Gates(ctx, k.generation)
+		})
+		if !areQuorum(found.started, seat.Root) {
 			return errors.Join(errNewPlace, err)
 		}
 	} else if !own.hasStarted(k.location()) {
@@ -107,20 +110,33 @@ func (f folder) checkUncopied(ctx context.Context, tag string, height uint64) er
 }
 
 // checkUnattested is for a spare, which has no copies of its own. It returns nil once so many seats lack a copy that
-// one of them would be a sound signer of the block.
+// one of them would be a sound signer of the block. A store speaks only for its share of the seats, so a silent one
+// hides no copy, and a faulty one counts against no more.
 func (f folder) checkUnattested(ctx context.Context, root route.TrustRoot, height uint64) (failures error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	validators := quorum.Validators(root.Data)
-	answers := make(chan error, len(validators))
-	for _, key := range validators {
-		go func() { answers <- f.checkUncopied(ctx, publicTag(key), height) }()
+	type answer struct {
+		store int
+		err   error
 	}
-	wanted := refuting(root)
-	for range validators {
-		if err := <-answers; err != nil {
-			failures = errors.Join(failures, err)
-		} else if wanted--; wanted == 0 {
+	validators, stores := quorum.Validators(root.Data), f.stores()
+	answers := make(chan answer, len(stores)*len(validators))
+	for at, store := range stores {
+		for _, key := range validators {
+			go func() { answers <- answer{at, store.checkUncopied(ctx, publicTag(key), height)} }()
+		}
+	}
+	share := (len(validators) + len(stores) - 1) / len(stores)
+	// mayHave counts the names in each store that are not known to be free, and mayBeSigned the seats.
+	mayHave, mayBeSigned := slices.Repeat([]int{len(validators)}, len(stores)), share*len(stores)
+	for range cap(answers) {
+		a := <-answers
+		if a.err != nil {
+			failures = errors.Join(failures, a.err)
+		} else if mayHave[a.store]--; mayHave[a.store] < share {
+			mayBeSigned--
+		}
+		if mayBeSigned <= len(validators)-refuting(root) {
 			return nil
 		}
 	}

@@ -80,7 +80,7 @@ func (k *Keeper) needsNoCheckpoint(ctx context.Context, root route.TrustRoot, up
 	if upTo > base+folderBlocks || base > 0 && (k.Archive().IsSpread() || len(k.config.Formers()) > 0) {
 		return false, nil
 	}
-	exposed, err := k.margin(root).exposed(ctx, base+1, upTo, nil)
+	exposed, err := k.margin(k.everywhere(), root).exposed(ctx, base+1, upTo, nil)
 	return exposed == nil, err
 }
 

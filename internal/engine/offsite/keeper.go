@@ -107,8 +107,7 @@ type Keeper struct {
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
-	owners owners
-	// surveyed belongs to Run.
+	owners   owners
 	surveyed surveyed
 	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
 	pruned uint64
@@ -139,7 +138,7 @@ func NewKeeper(config Config) *Keeper {
 	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		surveyed: surveyed{}, schedule: schedule{began: time.Now()},
+		surveyed: surveyed{known: map[archive.Object]datedManifest{}}, schedule: schedule{began: time.Now()},
 		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 		fence: fence{
 			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),

@@ -23,8 +23,8 @@ type margin struct {
 	spare, vouching, copying int
 }
 
-func (k *Keeper) margin(root route.TrustRoot) margin {
-	m := margin{folder: k.everywhere(), owners: k.owners, copying: 1}
+func (k *Keeper) margin(all folder, root route.TrustRoot) margin {
+	m := margin{folder: all, owners: k.owners, copying: 1}
 	_, m.vouching = seated(root, nil)
 	m.spare = min(quorum.Faulty(len(m.Archive().Stores())), m.vouching-1)
 	if k.fence.seat.Load() != nil {

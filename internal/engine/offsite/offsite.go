@@ -84,6 +84,13 @@ func (s Site) in(place *archive.Archive) *Site {
 // everywhere is for reading what all the validators have written, each of which may have a store of its own.
 func (f folder) everywhere() folder { return folder{f.in(f.Archive().Everywhere()), f.generation} }
 
+// Hedged is archive.Hedged for a job that reads a site.
+func Hedged[T any](ctx context.Context, s Site, job func(context.Context, Site) (T, error)) (T, error) {
+	return archive.Hedged(ctx, s.Archive(), func(ctx context.Context, all *archive.Archive) (T, error) {
+		return job(ctx, *s.in(all))
+	})
+}
+
 // stores has a folder for each store that the site reads.
 func (f folder) stores() (each []folder) {
 	for _, store := range f.Archive().Stores() {

@@ -45,7 +45,7 @@ func (k *Keeper) oweRecent(last uint64) {
 
 // oweLacking notes the blocks up to a height that have too few copies, unless the node's store has the record alone.
 func (k *Keeper) oweLacking(ctx context.Context, seat Seat, last uint64) error {
-	first, m := max(k.arrears.checked, k.config.Archived())+1, k.margin(seat.Root)
+	first, m := max(k.arrears.checked, k.config.Archived())+1, k.margin(k.everywhere(), seat.Root)
 	lacking, err := m.exposed(ctx, first, last, func(o archive.Object) bool {
 		return !hasWrites(o) && m.StoreOf(o) == m.Archive().Stores()[0]
 	})

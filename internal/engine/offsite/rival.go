@@ -17,28 +17,37 @@ func (k *Keeper) checkUnrivalled(ctx context.Context, seat Seat, record *ledgerv
 	if k.config.Rival == nil || last != nil && height > *last {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	site := *k.Site
 	site.Gapless = k.config.OffSite
-	r, err := Read(ctx, site, k.config.Verifiers, []route.TrustRoot{seat.Root})
-	if errors.Is(err, ErrEmpty) {
-		k.lastAtStart.Store(new(uint64))
-		return nil
-	} else if err != nil {
-		return err
+	type sight struct {
+		last   *uint64
+		proved route.Attested
 	}
-	w := r.walk(k.folder)
-	if last == nil {
-		end, err := w.end(height - 1)
-		if err != nil {
-			return err
+	seen, err := Hedged(ctx, site, func(ctx context.Context, site Site) (seen sight, _ error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r, err := Read(ctx, site, k.config.Verifiers, []route.TrustRoot{seat.Root})
+		if errors.Is(err, ErrEmpty) {
+			return sight{last: new(uint64)}, nil
+		} else if err != nil {
+			return seen, err
 		}
-		k.lastAtStart.Store(&end.last.Height)
+		w := r.walk(k.folder)
+		if last == nil {
+			end, err := w.end(height - 1)
+			if err != nil {
+				return seen, err
+			}
+			seen.last = &end.last.Height
+		}
+		seen.proved, err = w.proofAt(height)
+		return seen, err
+	})
+	if seen.last != nil {
+		k.lastAtStart.Store(seen.last)
 	}
 	// A block of the same time is the same decision, of which validators with other contracts have another result.
-	proved, err := w.proofAt(height)
-	if proved.Height == height && proved.TimeMs != record.GetTimeUnixMs() {
+	if seen.proved.Height == height && seen.proved.TimeMs != record.GetTimeUnixMs() {
 		k.config.Rival(height)
 		return fmt.Errorf("it has another block %d", height)
 	}

@@ -3,6 +3,7 @@ package offsite
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,10 @@ import (
 
 // surveyed has the sound manifests that a validator has lately read. Each holds a whole block, and a busy ledger's
 // surveys meet each one about six times. A listing still shows at once which are gone. See journal/surveys.md.
-type surveyed map[archive.Object]datedManifest
+type surveyed struct {
+	mu    sync.Mutex
+	known map[archive.Object]datedManifest
+}
 
 type datedManifest struct {
 	manifest
@@ -26,8 +30,11 @@ type datedManifest struct {
 const mostSurveyedBytes, leastSurveyedBytes = 16 << 20, 16 << 10
 
 // get is getManifest, but the record has only what its attestation covers.
-func (s surveyed) get(ctx context.Context, f folder, o archive.Object, height uint64) (manifest, error) {
-	if known, has := s[o]; has {
+func (s *surveyed) get(ctx context.Context, f folder, o archive.Object, height uint64) (manifest, error) {
+	s.mu.Lock()
+	known, has := s.known[o]
+	s.mu.Unlock()
+	if has {
 		return known.manifest, nil
 	}
 	m, err := f.getManifest(ctx, o, height)
@@ -36,16 +43,20 @@ func (s surveyed) get(ctx context.Context, f folder, o archive.Object, height ui
 	}
 	m.record = &ledgerv1.Block{Height: height, Statements: m.record.Statements, Attestation: m.record.Attestation}
 	room, bytes := mostSurveyedBytes, max(proto.Size(m.record)+len(m.keys)*len(route.Hash{}), leastSurveyedBytes)
-	for _, known := range s {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, known := range s.known {
 		room -= known.bytes
 	}
 	if bytes <= room {
-		s[o] = datedManifest{m, time.Now(), bytes}
+		s.known[o] = datedManifest{m, time.Now(), bytes}
 	}
 	return m, nil
 }
 
 // forgetBefore has manifests read again, so that damage to one is found.
-func (s surveyed) forgetBefore(limit time.Time) {
-	maps.DeleteFunc(s, func(_ archive.Object, m datedManifest) bool { return m.read.Before(limit) })
+func (s *surveyed) forgetBefore(limit time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.known, func(_ archive.Object, m datedManifest) bool { return m.read.Before(limit) })
 }

@@ -57,9 +57,9 @@ func TestSurveysReadAManifestOnceUntilTheyLookForDamage(t *testing.T) {
 		h.addMany(2)
 		h.checkpoint(signers)
 		for range 3 {
-			for o, m := range k.surveyed {
+			for o, m := range k.surveyed.known {
 				m.read = m.read.Add(time.Hour) // The test may be slow.
-				k.surveyed[o] = m
+				k.surveyed.known[o] = m
 			}
 			if seen := survey(); !seen.whole || seen.height != h.last.Height || seen.earlier != h.last.Height-2 {
 				t.Fatalf("after block %d, the survey has found %+v", h.last.Height, seen)
@@ -78,9 +78,9 @@ func TestSurveysReadAManifestOnceUntilTheyLookForDamage(t *testing.T) {
 		t.Errorf("without a manifest of the last checkpoint, the survey has found %+v", seen)
 	}
 	h.must(os.WriteFile(named("4"), []byte("damaged"), 0o600))
-	for o, m := range k.surveyed {
+	for o, m := range k.surveyed.known {
 		m.read = time.Now().Add(-surveyEvery)
-		k.surveyed[o] = m
+		k.surveyed.known[o] = m
 	}
 	if seen := survey(); seen.height != 2 {
 		t.Errorf("with a damaged manifest, the next regular survey has found %+v", seen)

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // witnesses is the one list of those who may hold a later block than some data of a node's ledger. A start, a restore
@@ -207,6 +208,14 @@ func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error)
 	}
 	site := cfg.Site()
 	site.Gapless = w.past.OffSite
+	return offsite.Hedged(ctx, site, func(ctx context.Context, site offsite.Site) (uint64, error) {
+		return w.laterCopyIn(ctx, site, roots, height)
+	})
+}
+
+func (w witnesses) laterCopyIn(
+	ctx context.Context, site offsite.Site, roots []route.TrustRoot, height uint64,
+) (uint64, error) {
 	reader, err := offsite.Read(ctx, site, w.Verifiers, roots)
 	if err != nil {
 		return 0, err

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -18,8 +19,9 @@ const (
 	mostObjectBytes, mostHeavyBytes = 32 << 20, 513 << 20
 )
 
-// heavyTurn is held to read more than mostObjectBytes, so that planted objects cannot fill the memory.
-var heavyTurn = make(chan struct{}, 1)
+// heavyTurns has a channel for each object.store. It is held to read more than mostObjectBytes, so that planted objects
+// cannot fill the memory, and a store that is slow with one holds up no other.
+var heavyTurns sync.Map
 
 // part is one object of consecutive blocks.
 type part struct {
@@ -66,6 +68,8 @@ func getHeavy(ctx context.Context, from bucket, o object, mostBytes int64) ([]by
 	if err != nil || len(content) < mostObjectBytes || mostBytes == mostObjectBytes {
 		return content, err
 	}
+	turn, _ := heavyTurns.LoadOrStore(o.store, make(chan struct{}, 1))
+	heavyTurn := turn.(chan struct{})
 	select {
 	case heavyTurn <- struct{}{}:
 		defer func() { <-heavyTurn }()

@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
@@ -43,32 +42,6 @@ func openS3(address *url.URL) (*s3, error) {
 		&minio.Options{Creds: signer, Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: transport})
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
 	return &s3{client, bucket, prefix, encryption}, err
-}
-
-// credentialsInEnvironment uses only what the environment names, and never asks the machine for its role. A profile
-// that is named for the host comes first, since a ledger's stores may have different providers.
-func credentialsInEnvironment(host string) (*credentials.Credentials, error) {
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	tokenFile, credentialsFile := os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
-	if credentialsFile != "" {
-		profile := credentials.NewFileAWSCredentials(credentialsFile, host)
-		if _, err := profile.GetWithContext(nil); err == nil {
-			return profile, nil
-		}
-	}
-	switch {
-	case id != "" && secret != "":
-		return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
-	case tokenFile != "":
-		return credentials.NewKubernetesIdentity(
-			cmp.Or(os.Getenv("AWS_ENDPOINT_URL_STS"), credentials.DefaultSTSRoleEndpoint),
-			credentials.WithWebIdentityTokenFile(tokenFile),
-			func(identity *credentials.STSWebIdentity) { identity.RoleARN = os.Getenv("AWS_ROLE_ARN") })
-	case credentialsFile != "":
-		return credentials.NewFileAWSCredentials(credentialsFile, ""), nil
-	}
-	return nil, errors.New("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_WEB_IDENTITY_TOKEN_FILE " +
-		"or AWS_SHARED_CREDENTIALS_FILE in the node's environment")
 }
 
 func (b *s3) put(ctx context.Context, name string, content []byte) error {

@@ -30,6 +30,8 @@ type spread struct {
 	spare int
 	// failed has the Unix time in nanoseconds of each one's last failure.
 	failed []atomic.Int64
+	// without has the places of those that are never asked. They count as silent.
+	without []int
 }
 
 // spreadOver gives an archive the other nodes' stores.
@@ -46,13 +48,16 @@ func (a *Archive) spreadOver(locations []string) error {
 		stores = append(stores, other)
 	}
 	if len(stores) > 1 {
-		a.everywhere = a.over(stores, quorum.Faulty(len(stores)))
+		a.everywhere = a.over(newSpread(stores, quorum.Faulty(len(stores))))
 	}
 	return nil
 }
 
-func (a *Archive) over(stores []*Archive, spare int) *Archive {
-	all := &spread{stores, spare, make([]atomic.Int64, len(stores))}
+func newSpread(stores []*Archive, spare int) *spread {
+	return &spread{stores: stores, spare: spare, failed: make([]atomic.Int64, len(stores))}
+}
+
+func (a *Archive) over(all *spread) *Archive {
 	return &Archive{bucket: all, ledger: a.ledger, Location: a.Location, rehearsal: a.rehearsal, keys: a.keys}
 }
 
@@ -65,7 +70,7 @@ func (a *Archive) Whole() *Archive {
 	if !a.IsSpread() {
 		return a
 	}
-	return a.over(a.Everywhere().Stores(), 0)
+	return a.over(newSpread(a.Everywhere().Stores(), 0))
 }
 
 // IsWhole is false of an archive that does without some of its stores if they are silent.
@@ -97,6 +102,9 @@ func (a *Archive) Includes(location string) bool {
 func (s *spread) asked() (places []int) {
 	var all []int
 	for at := range s.stores {
+		if slices.Contains(s.without, at) {
+			continue
+		}
 		if all = append(all, at); time.Since(time.Unix(0, s.failed[at].Load())) > restFor {
 			places = append(places, at)
 		}
@@ -111,10 +119,14 @@ func (s *spread) needed() int { return len(s.stores) - s.spare }
 
 // fail notes a store's silence, unless the caller has only lost interest.
 func (s *spread) fail(ctx context.Context, at int, err error) error {
-	if !errors.Is(context.Cause(ctx), context.Canceled) {
+	if !hasLostInterest(ctx) {
 		s.failed[at].Store(time.Now().UnixNano())
 	}
 	return fmt.Errorf("the store at %s: %w", s.stores[at].Location, err)
+}
+
+func hasLostInterest(ctx context.Context) bool {
+	return errors.Is(context.Cause(ctx), context.Canceled)
 }
 
 type answer[T any] struct {
