@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Stall limits go by a clock that counts only time in which the ledger could have taken a vote or run a handler. So an
@@ -22,6 +23,8 @@ type stallClock struct {
 const (
 	// A block may be so late, and still count in full against a worker that is not heard.
 	workersDelay = 250 * time.Millisecond
+	// A block is crowded once it is so full. A delivery that waits shows nothing, since votes go before it.
+	crowdedFill = route.FullBlock * 3 / 4
 	// One part in so many of the time after a crowded block counts, so that a ledger that is always full keeps a limit.
 	crowdedParts = 8
 )
@@ -66,8 +69,7 @@ func (b *Block) saveStallClock() {
 	case b.agenda.backlog > 0:
 		out := codec.AppendUints(b.value[:0], uint64(c.nowMs), uint64(c.lostMs), uint64(c.resumedMs))
 		if b.settings.gatewaysTimeCalls() {
-			crowded := b.isCrowded() || b.Room() < b.env.Steps/4
-			out = codec.AppendBool(codec.AppendUints(out, uint64(c.excusedMs)), crowded)
+			out = codec.AppendBool(codec.AppendUints(out, uint64(c.excusedMs)), b.fill() >= crowdedFill)
 		}
 		b.set(stallKey, out)
 	case b.store.Get(stallKey) != nil:

@@ -150,9 +150,8 @@ func TestACallWhoseTriesAreSpentOutlastsCrowdedBlocksW6(t *testing.T) {
 	for name := uint32(1); name <= 4; name++ {
 		f.b.Do(renewalOf(f.yeses(f.newShift(name), 0, 0)[0], false))
 	}
-	f.b.Env.PassedOver = []string{"a"}
 	// Only the first block follows one that had room. The rest count for an eighth, so there is still a limit.
-	f.equal(f.blocksUntilStalled(func(int) []txn.Op { return nil }), 1+8*(stallBlocks-1))
+	f.equal(f.blocksUntilStalled(func(int) []txn.Op { return f.filling(6) }), 1+8*(stallBlocks-1))
 }
 
 // Each stream has the call for one block, and the last is at work on another run for a whole limit.

@@ -79,12 +79,10 @@ func (b *Block) heldUp(p *pair) time.Duration {
 // noteTry takes a gateway's word that a shift has had a call for op.Timeout. A Sign asks for it to stall, a Renew only
 // counts the try, and a Clear adds that the worker has outlived it.
 func (b *Block) noteTry(w *workerRecord, p *pair, op *txn.Op) {
-	atWork := w.isAtWorkOn(p, op.Round)
-	// A sign of life counts though its pair has just begun a new round.
-	if op.Kind == txn.Sign && (atWork || w.holder(p).Name() == txn.NameOf(op.Round)) {
-		b.attend(w)
+	if op.Kind == txn.Sign {
+		b.attend(w) // Whichever copy it is of, the service is not absent.
 	}
-	t := &p.tries
+	t, atWork := &p.tries, w.isAtWorkOn(p, op.Round)
 	if op.Index != p.done+1 || op.Index > p.received {
 		return
 	}
@@ -93,7 +91,7 @@ func (b *Block) noteTry(w *workerRecord, p *pair, op *txn.Op) {
 	case op.Kind == txn.Clear && b.stall().nowMs-p.heldSinceMs < b.service(p.name.To).StallLimit().Milliseconds():
 		// The call crashes nothing. But cut streams would keep a hung one for ever, so only a young one is forgiven.
 		t.count = 0
-	case t.areSpent(), !atWork && b.isTimed(p), op.Kind == txn.Sign && t.timed && op.Round == t.round:
+	case t.areSpent(), !atWork && b.isTimed(p), op.Round == t.round && t.timed == (op.Kind == txn.Sign) && !isNew:
 		return
 	case isNew:
 		t.count++

@@ -85,10 +85,11 @@ func (b *Block) work(op *txn.Op) event.Result {
 	return b.vote(w, p, op.Round, op.Cast())
 }
 
-// takeBallot answers as its last vote does.
+// takeBallot answers as its last vote does. Even a void vote shows a copy at work, and others may be queued behind it.
 func (b *Block) takeBallot(w *workerRecord, p *pair, op *txn.Op) (result event.Result) {
 	for _, cast := range op.Votes {
-		if result = b.vote(w, p, op.Round, cast); result.Code == event.Done && cast.Answer != txn.Passes {
+		result = b.vote(w, p, op.Round, cast)
+		if cast.Answer != txn.Passes && (result.Code == event.Done || b.settings.gatewaysTimeCalls()) {
 			b.attend(w)
 			b.handOver(p, txn.NameOf(op.Round), cast.Index, b.stall().nowMs)
 		}

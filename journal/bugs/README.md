@@ -212,6 +212,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [early-streams-cut-a-gateway-off](early-streams-cut-a-gateway-off.md): Idle streams of early offers cut their gateway off.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
+- [empty-block-counts-as-crowded](empty-block-counts-as-crowded.md): A dead worker's call outlasted its limit after a block that was 1% full.
 - [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-undo-an-accepted-loss](empty-nodes-undo-an-accepted-loss.md): Empty nodes undid a loss that had been accepted.
@@ -991,6 +992,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
+- [worker-whose-votes-come-late-is-taken-for-absent](worker-whose-votes-come-late-is-taken-for-absent.md): Calls stalled while their worker's void ballots were landing.
 - [workers-streams-multiply-waiting-pairs](workers-streams-multiply-waiting-pairs.md): A token's streams of offers multiplied its service's waiting pairs.
 - [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
 - [wrong-clock-erases-kept-documents](wrong-clock-erases-kept-documents.md): A wrong clock erased documents, forgot keys and fired timers.

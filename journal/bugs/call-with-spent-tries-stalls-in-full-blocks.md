@@ -9,10 +9,10 @@ Late and crowded blocks now count there as they do for a worker that is not hear
 
 `TestACallWhoseTriesAreSpentOutlastsCrowdedBlocksW6` in `broker` shows it.
 
-## Still open
+## Another way
 
 The script was wrong in 3 runs of 15 before this fix, each time for two calls. It was right in three runs after it, which at that rate shows little.
 
 One of those three wrong runs had a build that logs each stall, and it showed another way. Two copies of a lone worker, at two gateways, answered every offer, but the ledger had taken no ballot or sign for 5.3 s by the workers' clock.
 The calls had no tries, and most blocks of that time were not crowded. So the ledger took the worker for absent. One copy had just restarted, and had voted on both calls 3.1 s before.
-It is not known where the ballots waited. A bid that `holdBack` delays is one guess, and a gateway's queue on a starved machine is another. Only the script shows this, and no test does.
+That is [another bug](worker-whose-votes-come-late-is-taken-for-absent.md).

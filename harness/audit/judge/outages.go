@@ -14,8 +14,9 @@ const workersLateMs = 250
 // lostTime has the milliseconds that do not count so, by the height of the late block.
 type lostTime map[uint64]int64
 
-// lostTimeOf takes a ledger's median time between blocks for its interval.
-func lostTimeOf(times map[uint64]int64, mostLateMs int64) lostTime {
+// lostTimeOf takes the part of each gap between blocks that does not count. Blocks are never early, so a ledger's
+// interval is among its shortest gaps.
+func lostTimeOf(times map[uint64]int64, counted func(height uint64, gapMs, intervalMs int64) int64) lostTime {
 	gaps, lost := map[uint64]int64{}, lostTime{}
 	for height, at := range times {
 		if before := times[height-1]; before > 0 {
@@ -24,22 +25,34 @@ func lostTimeOf(times map[uint64]int64, mostLateMs int64) lostTime {
 	}
 	sorted := slices.Sorted(maps.Values(gaps))
 	for height, gap := range gaps {
-		if late := gap - sorted[len(sorted)/2]; late > mostLateMs {
-			lost[height] = late
+		if ms := gap - counted(height, gap, sorted[len(sorted)/10]); ms > 0 {
+			lost[height] = ms
 		}
 	}
 	return lost
 }
 
-// excusedTimeOf is a ledger's lost time for a worker's call, which also has the time after each crowded block.
-func excusedTimeOf(times map[uint64]int64, crowded func(height uint64) bool) lostTime {
-	excused := lostTimeOf(times, workersLateMs)
-	for height, at := range times {
-		if before := times[height-1]; before > 0 && crowded(height-1) {
-			excused[height] = max(excused[height], (at-before)*7/8)
+func outagesOf(times map[uint64]int64) lostTime {
+	return lostTimeOf(times, func(_ uint64, gapMs, intervalMs int64) int64 {
+		if gapMs > intervalMs+mostLateMs {
+			return intervalMs
 		}
-	}
-	return excused
+		return gapMs
+	})
+}
+
+// excusedTimeOf is a ledger's lost time for a call that no gateway times. A block counts for an interval and 250 ms at
+// most, and for an eighth of that if the block before was crowded.
+func excusedTimeOf(times map[uint64]int64, crowded func(height uint64) bool) lostTime {
+	return lostTimeOf(times, func(height uint64, gapMs, intervalMs int64) int64 {
+		if gapMs > intervalMs+mostLateMs {
+			gapMs = intervalMs
+		}
+		if gapMs = min(gapMs, intervalMs+workersLateMs); crowded(height - 1) {
+			return gapMs / 8
+		}
+		return gapMs
+	})
 }
 
 func (l lostTime) between(from, to uint64) (ms int64) {

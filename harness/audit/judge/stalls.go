@@ -46,14 +46,14 @@ const mostPassedOver = 9
 // full block (R5), so it looks past a few of those. A worker's call has one limit more for each renewal (W6).
 func (j *court) checkLongStalls() {
 	times, outages, full := map[string]map[uint64]int64{}, map[string]lostTime{}, j.fullBlocks(3)
-	// Votes take as many steps as their verdicts, and waiting calls claim more.
-	excuses, crowded := map[string]lostTime{}, j.fullBlocks(1)
+	// A block is crowded at three quarters (W6), and a third of its steps may be ones that the audit cannot see.
+	excuses, crowded := map[string]lostTime{}, j.fullBlocks(2)
 	for name, ledger := range j.Ledgers {
 		times[name] = map[uint64]int64{}
 		for _, b := range slices.Concat(ledger.Live.Outcomes.Blocks, ledger.Final.Outcomes.Blocks) {
 			times[name][b.Height] = b.Time
 		}
-		outages[name] = lostTimeOf(times[name], mostLateMs)
+		outages[name] = outagesOf(times[name])
 		excuses[name] = excusedTimeOf(times[name], func(height uint64) bool { return crowded[block{name, height}] })
 	}
 	// These are the least heights at which a call was seen at the head, and with its stall limit running.
@@ -93,7 +93,7 @@ func (j *court) checkLongStalls() {
 		}
 		overdue, _ := j.overdue(c, retried, last)
 		lost := outages[to]
-		if slices.Contains(history.Workers, service) && !seen.HandedOver {
+		if slices.Contains(history.Workers, service) && (!seen.HandedOver || seen.Renewals == mostRenewals) {
 			lost = excuses[to]
 		}
 		ranMs := last - began - lost.between(tried, retried)
@@ -118,7 +118,7 @@ type block struct {
 }
 
 // fullBlocks counts the steps that the audit can see: saved calls, verdicts, outcomes and refusals. Votes, cancels,
-// resends and answers that were lost take steps too, so that many quarters of a block count as all.
+// resends and answers that were lost take steps too. It returns the blocks of which those fill so many quarters.
 func (j *court) fullBlocks(quarters int) map[block]bool {
 	steps, full := map[block]int{}, map[block]bool{}
 	for name, ledger := range j.Ledgers {

@@ -39,16 +39,24 @@ func newModelLedger(t *testing.T, l *brokertest.Ledger) *modelLedger {
 	return m
 }
 
-// step makes a block so long after the last. A crowded one has no room for any operation.
+const roomySteps, crowdedSteps = 20_000, 32
+
+// filler takes a step, and does nothing.
+var filler = txn.Op{Kind: txn.Swamped, Service: "echo"}
+
+// step makes a block so long after the last. A crowded one has no room for any of the worker's operations.
 func (m *modelLedger) step(after time.Duration, crowded bool) brokertest.Block {
 	time.Sleep(after)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var taken []submission
-	if m.Env.PassedOver = []string{"a"}; !crowded {
-		taken, m.queue, m.Env.PassedOver = m.queue, nil, nil
-	}
 	var batches [][]byte
+	if m.Env.Steps = roomySteps; crowded {
+		m.Env.Steps = crowdedSteps
+		batches = append(batches, m.Sign("gateway", slices.Repeat([]txn.Op{filler}, crowdedSteps*3/4)...))
+	} else {
+		taken, m.queue = m.queue, nil
+	}
 	for _, s := range taken {
 		batches = append(batches, m.Sign("gateway", s.ops...))
 	}
@@ -77,7 +85,7 @@ type modelGateway struct {
 }
 
 func (m *modelLedger) newServer(life context.Context) *Server {
-	limits := submit.LimitsFor(m.Env.Steps, m.Env.Bytes, m.Env.Interval, 0)
+	limits := submit.LimitsFor(roomySteps, m.Env.Bytes, m.Env.Interval, 0)
 	return New(modelGateway{modelLedger: m, life: life}, m.Name, limits, m.feed, slog.New(slog.DiscardHandler))
 }
 
