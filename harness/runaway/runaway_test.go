@@ -22,13 +22,20 @@ import (
 // With this variable set, a process is the build in which the contract has been corrected.
 const corrected = "FERRY_TEST_CORRECTED"
 
+// With this one, it is a build with no contract of its own.
+const stock = "FERRY_TEST_STOCK"
+
 var engines = []string{"sim", "comet"}
 
 func TestMain(m *testing.M) {
-	testnet.Main(m, map[string]contract.Contract{
+	contracts := map[string]contract.Contract{
 		"unruly": {Send: lock, Execute: execute, Callback: pay, Query: query},
 		"reader": {Send: sendMany, Decode: decode, Execute: executeDecoded},
-	})
+	}
+	if os.Getenv(stock) != "" {
+		contracts = nil
+	}
+	testnet.Main(m, contracts)
 }
 
 func lock(_ contract.Context, call contract.Call) error {

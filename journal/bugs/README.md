@@ -213,6 +213,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
 - [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
+- [empty-node-refuses-a-contract-that-became-a-module](empty-node-refuses-a-contract-that-became-a-module.md): An empty node refused to start once a module had replaced a native contract.
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-undo-an-accepted-loss](empty-nodes-undo-an-accepted-loss.md): Empty nodes undid a loss that had been accepted.
 - [empty-nodes-wait-for-each-other](empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.

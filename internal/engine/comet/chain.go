@@ -269,10 +269,11 @@ func (c *chain) next() (unrunnable error) {
 	return c.unlessLifted(c.noteOutgrown(registered.InForce(), ledger.MayRun(state, height)))
 }
 
-// outgrown marks the error of a block that needs only earlier versions than this program has. It is errOutgrown.
+// outgrown marks the error of a block that needs only what the ledger may since have left: earlier versions than this
+// program has, or a contract whose place a module can take. It is errOutgrown.
 type outgrown struct{ error }
 
-var errOutgrown = errors.New("it has only later versions")
+var errOutgrown = errors.New("a later state may not need it")
 
 func (o outgrown) Unwrap() []error { return []error{o.error, errOutgrown} }
 
@@ -284,10 +285,11 @@ func (c *chain) noteOutgrown(needed registry.Versions, unrunnable error) error {
 	lacking, newest := build.Lacks(needed), build.Newest()
 	onlyEarlier := lacking.Rules < newest.Rules && len(lacking.Contracts) > 0
 	for name, version := range lacking.Contracts {
-		onlyEarlier = onlyEarlier && version < newest.Contracts[name]
+		latest, has := newest.Contracts[name]
+		onlyEarlier = onlyEarlier && (!has || version < latest)
 	}
 	if !onlyEarlier {
 		return unrunnable
 	}
-	return fmt.Errorf("%w (%w)", unrunnable, errOutgrown)
+	return outgrown{unrunnable}
 }

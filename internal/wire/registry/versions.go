@@ -42,15 +42,19 @@ func (r *Registry) InForce() Versions {
 			least.Contracts[service.Contract] = 1
 		}
 	}
-	inForce := least.With(r.Versions)
-	maps.DeleteFunc(inForce.Contracts, func(name string, _ uint32) bool { return r.Deployment(name).IsActive() })
-	return inForce
+	return r.native(least.With(r.Versions))
+}
+
+// native leaves out the contracts whose places modules have taken.
+func (r *Registry) native(v Versions) Versions {
+	maps.DeleteFunc(v.Contracts, func(name string, _ uint32) bool { return r.Deployment(name).IsActive() })
+	return v
 }
 
 // At gives the versions of the block at a height, which follows this registry's.
 func (r *Registry) At(height uint64) Versions {
 	if r.Upgrade != nil && height >= r.Upgrade.Height {
-		return r.InForce().With(r.Upgrade.Versions)
+		return r.native(r.InForce().With(r.Upgrade.Versions))
 	}
 	return r.InForce()
 }
