@@ -214,6 +214,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [emptied-archive-goes-unnoticed](emptied-archive-goes-unnoticed.md): An emptied archive goes unnoticed.
 - [empty-block-counts-as-crowded](empty-block-counts-as-crowded.md): A dead worker's call outlasted its limit after a block that was 1% full.
 - [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
+- [empty-node-refuses-a-contract-that-became-a-module](empty-node-refuses-a-contract-that-became-a-module.md): An empty node refused to start once a module had replaced a native contract.
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-undo-an-accepted-loss](empty-nodes-undo-an-accepted-loss.md): Empty nodes undid a loss that had been accepted.
 - [empty-nodes-wait-for-each-other](empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
