@@ -8,8 +8,9 @@
 // Invariants:
 //   - A block's writes and events are taken only if they match its state statement. A block of rules version 1
 //     has none, so f+1 peers must agree on them, or all that have the block.
-//   - An attestation is enough for a block only while no witness reports another trust root. Anything
-//     else, which includes all state and older history, needs f+1 peers that give the same answer.
+//   - An attestation is enough for a block only while no witness reports another trust root. One by the validators in
+//     office also proves the blocks that lead to it. Anything else, which includes all state and older history, needs
+//     f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
 //   - After a recovery, only a chain that passes through the generation's base and first block is taken.
 //   - After a copy of the state, the history is not whole until the peers bear out the node's earlier blocks.

@@ -25,7 +25,8 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 	if err := s.attestOwn(ctx, source, found.tips[source].GetAttested()); err != nil {
 		return err
 	}
-	proved, err := s.readAncestry(ctx, source)
+	lone := s.loneTip(ctx, source, found)
+	proved, err := s.readAncestry(ctx, source, lone)
 	if err != nil {
 		return err
 	}
@@ -56,6 +57,10 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 			attested = len(changes)
 		}
 		taken := max(attested, int(min(uint64(len(changes)), max(atLeast+1, first)-first)))
+		if first <= lone.Height {
+			taken = int(min(uint64(taken), lone.Height+1-first))
+			attested = min(attested, taken)
+		}
 		if taken == 0 {
 			return nil
 		}
@@ -95,7 +100,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 		if height <= s.store.Height() {
 			return s.record(height)
 		}
-		proved, err := s.readAncestry(ctx, source)
+		proved, err := s.readAncestry(ctx, source, route.Attested{})
 		if err != nil {
 			return nil, err
 		}

@@ -150,11 +150,62 @@ func TestOnePeerIsNotBelieved(t *testing.T) {
 	}
 }
 
-func TestThreeEmptyValidatorsCopyTheFourthAfterARotation(t *testing.T) {
+func TestThreeEmptyValidatorsCopyAFourthThatHasTrimmedItsLog(t *testing.T) {
 	nodes := newLedger(t, newChain(), 4)
 	advance(rotationHeight+2, nodes[1])
-	openbug.Shows(t, "A ledger halts if all but one of its validators lose their disks",
+	openbug.Shows(t, "A ledger with no off-site blocks halts if all but one of its validators lose their disks",
 		nodes[0].attempt(rotationHeight+2))
+}
+
+// withWholeLogs returns four empty nodes that trim nothing.
+func withWholeLogs(t *testing.T, c *chain) []*member {
+	nodes := newLedger(t, c, 4)
+	for _, node := range nodes {
+		node.options.GenerationBytes = 0
+		node.restart()
+	}
+	return nodes
+}
+
+func TestThreeEmptyValidatorsCopyTheFourthAfterARotation(t *testing.T) {
+	nodes := withWholeLogs(t, newChain())
+	advance(rotationHeight+2, nodes[1])
+	must(t, nodes[0].attempt(rotationHeight+2))
+	nodes[0].check(rotationHeight + 2)
+}
+
+// Up to there, whoever has the retired keys could have made the blocks.
+func TestALonePeerIsNotBelievedUntilTheValidatorsInOfficeHaveAttestedABlock(t *testing.T) {
+	nodes := withWholeLogs(t, newChain())
+	advance(rotationHeight, nodes[1])
+	if err := nodes[0].attempt(1); err == nil || nodes[0].store.Height() != 0 {
+		t.Fatalf("at block %d: %v", nodes[0].store.Height(), err)
+	}
+}
+
+func TestALonePeersBlocksMustLeadToTheOneThatProvesThem(t *testing.T) {
+	c := newChain()
+	nodes, forged := withWholeLogs(t, c), *c
+	forged.flavour, forged.forkAfter = 1, 1
+	other := withWholeLogs(t, &forged)[0]
+	advance(rotationHeight+2, nodes[1], other)
+	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler { return grafted{honest, other} }
+	nodes[1].restart()
+	if err := nodes[0].attempt(1); err == nil || nodes[0].store.Height() != 0 {
+		t.Fatalf("at block %d: %v", nodes[0].store.Height(), err)
+	}
+}
+
+// grafted gives its own history, and another's changes.
+type grafted struct {
+	service
+	other *member
+}
+
+func (g grafted) ReadChanges(
+	ctx context.Context, request *catchupv1.ReadChangesRequest,
+) (*catchupv1.ReadChangesResponse, error) {
+	return service{g.other.Node}.ReadChanges(ctx, request)
 }
 
 func TestOnlyTheLedgersNodesAreAnswered(t *testing.T) {

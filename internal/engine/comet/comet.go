@@ -113,6 +113,8 @@ type Config struct {
 	OffLoopback *live.Value[bool]
 	// Sources are asked for later blocks at the start.
 	Sources hindsight.Sources
+	// Refill, if set, makes data for an empty node from the archive. It leaves the node's own alone.
+	Refill func(context.Context, Refill) error
 	// IsAbsent, if set, says whether the operator has named a node that block 1 is not to wait for.
 	IsAbsent func(name string) bool
 	// Origin is what the machine knows of the validators. Without it, the node starts from those of the Genesis.

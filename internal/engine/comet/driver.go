@@ -117,6 +117,7 @@ func (n *node) advance() error {
 	if err := n.heedStrangers(); err != nil {
 		return err
 	}
+	n.endRefill()
 	n.noteSilent()
 	n.noteStart()
 	effects := n.core.Next(n.facts())

@@ -94,6 +94,8 @@ type node struct {
 	// whole says that the history has no gap.
 	whole, tidied                         bool
 	stopSearch, stopCopying, stopBackfill func()
+	// stopRefill is nil unless the node may yet turn to the archive for its data.
+	stopRefill func()
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
@@ -149,6 +151,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if err := n.start(); err != nil {
 		return err
 	}
+	n.beginRefill()
 	if cfg.InOffice != nil {
 		cfg.InOffice(n.isInOffice)
 	}

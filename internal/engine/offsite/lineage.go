@@ -24,6 +24,16 @@ func (r *Reader) Follow(g generation.Generation) error {
 	return nil
 }
 
+// FollowInOffice returns the ledger's last generation, and comes before Rebuild. That then takes no checkpoint of
+// validators from before the Reader's, since no operator has vouched for what their keys have signed.
+func (r *Reader) FollowInOffice() (generation.Generation, error) {
+	r.onlyInOffice = true
+	if err := r.chooseLineage(); err != nil {
+		return generation.Generation{}, err
+	}
+	return r.lineage[0].generation, nil
+}
+
 // chooseLineage follows the latest generation that has begun, unless an earlier one has outlived its beginning.
 func (r *Reader) chooseLineage() error {
 	if r.lineage != nil {

@@ -35,6 +35,8 @@ type Reader struct {
 	lineage  []folder
 	listings sync.Map
 	ahead    *ahead[[]lazyCopy]
+	// onlyInOffice is as FollowInOffice has set it.
+	onlyInOffice bool
 	// joined and joinedAt are zero, or as Join has set them.
 	joined   generation.Generation
 	joinedAt uint64

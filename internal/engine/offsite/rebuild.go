@@ -144,7 +144,7 @@ func (r *Reader) provedCheckpoint(
 	f folder, height uint64, manifests []archive.Object, untraced *error,
 ) (*checkpoint, route.TrustRoot, error) {
 	c, root, err := f.vouchedCheckpoint(r.ctx, height, manifests, r.verifiers, r.trusted())
-	if !errors.Is(err, errStrangers) || *untraced != nil {
+	if !errors.Is(err, errStrangers) || *untraced != nil || r.onlyInOffice {
 		return c, root, err
 	}
 	if *untraced = r.learnValidators(height); *untraced != nil {

@@ -149,6 +149,8 @@ func (p *process) follow(ctx context.Context, run runner) error {
 			p.Logger.Warn("the disk answers again, so this node starts afresh")
 		case errors.Is(err, comet.ErrNewGeneration):
 			p.Logger.Warn("its ledger was recovered, so this node starts afresh in the new generation")
+		case errors.Is(err, comet.ErrRefilled):
+			p.Logger.Info("it has read its data from the archive, so this node starts afresh")
 		case errors.Is(err, errArchiveMoved):
 			p.Logger.Info("its ledger has another archive, so this node starts afresh")
 		case errors.As(err, &p.Repaced):

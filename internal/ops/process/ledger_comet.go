@@ -23,6 +23,9 @@ import (
 
 func runComet(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
+	if err := installRefill(p.Layout.NodeData(p.Name)); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	placed, err := openPlacement(p, stop)
@@ -44,6 +47,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Retire = p.deleteRetired
 	cfg.Keyring, cfg.History, cfg.Sightings = keyringOf(p), past, sightingsOf(p)
 	cfg.Sources, cfg.Trace, cfg.IsAbsent = sourcesOf(p, past, past.Siblings), traceOf(p), p.isAbsent
+	cfg.Refill = func(ctx context.Context, known comet.Refill) error { return p.refill(ctx, cfg.Site(), known) }
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
 	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
 	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics
@@ -72,6 +76,9 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	})
 	telling.Go(func() { p.tellUntold(ctx) })
 	err = comet.Run(ctx, cfg)
+	if errors.Is(err, comet.ErrRefilled) {
+		return cmp.Or(keepRefill(cfg.DataDir), err)
+	}
 	if cause := context.Cause(ctx); errors.Is(cause, errArchiveMoved) && (err == nil || errors.Is(err, ctx.Err())) {
 		return cause
 	}
