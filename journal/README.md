@@ -147,6 +147,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
+- [shared-bucket](shared-bucket.md): why no rule keeps one faulty validator from halting the others through a bucket that they share.
 - [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.

@@ -213,16 +213,20 @@ func (e *estate) restore(flags ...string) {
 func (e *estate) loseSite() {
 	e.killPort()
 	for _, m := range e.machines {
-		for dir, kept := range map[string][]string{
-			m.Layout.Dir:                 {"network.toml", "network.records", "keys", "logs"},
-			m.Layout.ProcessKeys(m.node): {"identity.key", "archive.json", "validators"},
-		} {
-			entries, err := os.ReadDir(dir)
-			e.Must(err)
-			for _, entry := range entries {
-				if !slices.Contains(kept, entry.Name()) {
-					e.Must(os.RemoveAll(filepath.Join(dir, entry.Name())))
-				}
+		e.keepOnlyTheKit(m)
+	}
+}
+
+func (e *estate) keepOnlyTheKit(m *machine) {
+	for dir, kept := range map[string][]string{
+		m.Layout.Dir:                 {"network.toml", "network.records", "keys", "logs"},
+		m.Layout.ProcessKeys(m.node): {"identity.key", "archive.json", "validators"},
+	} {
+		entries, err := os.ReadDir(dir)
+		e.Must(err)
+		for _, entry := range entries {
+			if !slices.Contains(kept, entry.Name()) {
+				e.Must(os.RemoveAll(filepath.Join(dir, entry.Name())))
 			}
 		}
 	}

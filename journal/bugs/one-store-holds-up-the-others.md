@@ -13,7 +13,7 @@ It also planted a manifest and sent it a byte at a time, and no validator made a
 | Drop a slow store in the middle of a job | Earlier listings may have left out another, so the job would do without more than a third. |
 
 **The same mistake elsewhere.** A spare asked all stores as one for each seat's copy, before it denied a call. A silent store then counted as one with no copy, and a faulty one could answer first with junk for every seat. So a spare that was cut off could deny a saved call.
-Each store now speaks only for its share of the seats. This was found by reading.
+Each store now speaks only for the nodes that write there. This was found by reading. The first fix gave each store an equal share, and a second reader saw that three copies in one would then count as two.
 
 **Cost.** A slow job may read everything twice. Each store may hold one object of up to 513 MiB in memory, where all held one.
 

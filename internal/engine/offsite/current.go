@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,8 +111,8 @@ func (f folder) checkUncopied(ctx context.Context, tag string, height uint64) er
 }
 
 // checkUnattested is for a spare, which has no copies of its own. It returns nil once so many seats lack a copy that
-// one of them would be a sound signer of the block. A store speaks only for its share of the seats, so a silent one
-// hides no copy, and a faulty one counts against no more.
+// one of them would be a sound signer of the block. A store speaks only for the nodes that write there, so a silent
+// one hides no copy, and a faulty one counts against no more.
 func (f folder) checkUnattested(ctx context.Context, root route.TrustRoot, height uint64) (failures error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -126,14 +127,19 @@ func (f folder) checkUnattested(ctx context.Context, root route.TrustRoot, heigh
 			go func() { answers <- answer{at, store.checkUncopied(ctx, publicTag(key), height)} }()
 		}
 	}
-	share := (len(validators) + len(stores) - 1) / len(stores)
 	// mayHave counts the names in each store that are not known to be free, and mayBeSigned the seats.
-	mayHave, mayBeSigned := slices.Repeat([]int{len(validators)}, len(stores)), share*len(stores)
+	mayHave, mayBeSigned := slices.Repeat([]int{len(validators)}, len(stores)), 0
+	seatsIn := func(store int) int {
+		return min(cmp.Or(stores[store].Archive().Writers(), len(validators)), len(validators))
+	}
+	for store := range stores {
+		mayBeSigned += seatsIn(store)
+	}
 	for range cap(answers) {
 		a := <-answers
 		if a.err != nil {
 			failures = errors.Join(failures, a.err)
-		} else if mayHave[a.store]--; mayHave[a.store] < share {
+		} else if mayHave[a.store]--; mayHave[a.store] < seatsIn(a.store) {
 			mayBeSigned--
 		}
 		if mayBeSigned <= len(validators)-refuting(root) {

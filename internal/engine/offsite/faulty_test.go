@@ -108,3 +108,14 @@ func TestASpareTakesNoSilentStoreForOneWithoutACopy(t *testing.T) {
 		t.Error("it denies the block")
 	}
 }
+
+func TestASpareCountsEachSeatOfAStoreThatSeveralShare(t *testing.T) {
+	l := newSpreadLedger(t)
+	stores := append(l.dirs[:4:4], l.dirs[0])
+	shared := *l.in(l.open(l.dirs[0], stores))
+	spare := l.rival().validator(-1).restart(*l.in(l.open(l.dirs[3], stores)))
+	l.must(l.all[0].restart(shared).sign(1, 0))
+	l.want("a denial beside one copy", spare.CheckCurrent(t.Context()), nil)
+	l.must(l.all[1].restart(shared).sign(1, 0))
+	l.want("a denial beside two", spare.CheckCurrent(t.Context()), errOvertaken)
+}

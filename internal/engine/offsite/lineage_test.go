@@ -352,3 +352,24 @@ func TestAValidatorThatMayNotDeleteSaysSo(t *testing.T) {
 		t.Errorf("it tells %q", told)
 	}
 }
+
+func TestANodeTakesNoCheckpointOfRetiredKeys(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	h.checkpoint(2)
+	h.rotate()
+	h.addMany(2)
+	rebuild := func() (Rebuilt, error) {
+		r := h.read(h.root)
+		_, err := r.FollowInOffice()
+		h.must(err)
+		return h.rebuild(r)
+	}
+	if done, err := rebuild(); !archive.IsLoss(err) {
+		t.Errorf("it has gone on from block %d: %v", done.Checkpoint, err)
+	}
+	h.checkpoint(2)
+	if done, err := rebuild(); err != nil || done.Height != 5 {
+		t.Errorf("it ends at block %d: %v", done.Height, err)
+	}
+}

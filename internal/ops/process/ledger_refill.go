@@ -67,8 +67,11 @@ func keepRefill(data string) error {
 		identity.SyncDir(data))
 }
 
-// installRefill comes before anything reads a node's data. It may be repeated after a crash.
+// installRefill comes before a node's store is opened. It may be repeated after a crash.
 func installRefill(data string) error {
+	if err := os.RemoveAll(filepath.Join(data, refillingDir)); err != nil {
+		return err
+	}
 	refilled := filepath.Join(data, refilledDir)
 	err := eachDatum(refilled, func(name string) error {
 		if err := os.RemoveAll(filepath.Join(data, name)); err != nil {

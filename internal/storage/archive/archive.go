@@ -46,6 +46,7 @@ type Archive struct {
 	former bool
 	// everywhere is nil unless this is the node's own of several stores.
 	everywhere *Archive
+	writers    int
 	rehearsal  *Rehearsal
 	keys
 }

@@ -47,6 +47,9 @@ func (a *Archive) spreadOver(locations []string) error {
 		}
 		stores = append(stores, other)
 	}
+	for _, store := range stores {
+		store.writers = len(slices.DeleteFunc(slices.Clone(locations), func(at string) bool { return at != store.Location }))
+	}
 	if len(stores) > 1 {
 		a.everywhere = a.over(newSpread(stores, quorum.Faulty(len(stores))))
 	}
@@ -89,6 +92,9 @@ func (a *Archive) Stores() []*Archive {
 	}
 	return []*Archive{a}
 }
+
+// Writers counts the nodes whose own store this is. It is zero if the ledger names one for all.
+func (a *Archive) Writers() int { return a.writers }
 
 // Others lists the ledger's stores that the archive does not read.
 func (a *Archive) Others() []*Archive { return a.Everywhere().Stores()[len(a.Stores()):] }
