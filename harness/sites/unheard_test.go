@@ -71,6 +71,27 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 
 // B1: such a gateway may have been paused since a snapshot, and then has seen no block that the nodes have lost.
 func TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	w.Eventually("call port/echo bank/echo --key second --detach --wait 3s", stillUnheard)
+	w.Eventually("withdraw port/echo unknown --wait 3s", stillUnheard)
+	w.Start()
+	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
+	w.Succeeds("withdraw port/echo unknown", "withdrawn")
+}
+
+// proceedOn tells only some of port's nodes to go on without bank.
+func (w *world) proceedOn(nodes ...string) {
+	for _, node := range portNodes {
+		if key := w.Layout.ProcessKey(node); !slices.Contains(nodes, node) {
+			w.Must(os.Rename(key, key+".away"))
+			defer func() { w.Must(os.Rename(key+".away", key)) }()
+		}
+	}
+	w.Eventually("proceed port --without bank", "port")
+}
+
+// bootBesideItsGateway makes a cold start without bank, of which the gateway knows nothing.
+func bootBesideItsGateway(t *testing.T) *world {
 	w, _ := startWithTwoPeers(t)
 	w.Stop("bank.node0")
 	nodes := slices.DeleteFunc(w.portProcesses(), func(p netfile.Process) bool { return p.Name == "port.gateway0" })
@@ -80,11 +101,33 @@ func TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn(t *testing.T) {
 	}
 	w.Start(portNodes...)
 	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
-	w.Eventually("call port/echo bank/echo --key second --detach --wait 3s", stillUnheard)
-	w.Eventually("withdraw port/echo unknown --wait 3s", stillUnheard)
-	w.Start()
-	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
-	w.Succeeds("withdraw port/echo unknown", "withdrawn")
+	return w
+}
+
+// B1: a node that alone was told to go on is like a faulty one. The withdrawals take every proposer's turn.
+func TestOneValidatorEndsNoDoubtInItsOwnBlocks(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	w.proceedOn("port.node0")
+	for from, key := w.height(), 0; w.height() < from+12; key++ {
+		w.Eventually("withdraw port/echo unknown-"+strconv.Itoa(key)+" --wait 1s", stillUnheard)
+	}
+}
+
+// E5
+func TestOverAThirdOfTheValidatorsEndTheDoubtForAllAndForGood(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	told := portNodes[:2]
+	w.proceedOn(told...)
+	for _, node := range portNodes[2:] {
+		w.Until(node+" has dropped its doubt", func() bool { return w.hasLogged("every peer has now answered", node) })
+	}
+	for _, node := range told {
+		w.Stop(node)
+		w.Start(node)
+		w.Succeeds("withdraw port/echo after-"+node, "withdrawn")
+	}
+	w.Stop(portNodes[3])
+	w.Succeeds("call port/echo bank/echo --key second --detach", "index 2")
 }
 
 // E5: it may be another bucket than the ledger's own, however few blocks that has.

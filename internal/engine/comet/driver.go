@@ -145,6 +145,7 @@ func (n *node) facts() decide.Facts {
 		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(), Mute: n.isMute(),
 		Late: n.lateness.isLate(),
 	}
+	facts.Unheard, facts.HasAsked = n.toldDoubt()
 	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped, n.unguarded())
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested, facts.Disputed = n.chain.unattested[0].since, n.dispute()

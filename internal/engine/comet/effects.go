@@ -93,6 +93,10 @@ func (n *node) perform(effect any) error {
 		if n.host.BacksKey(keyring.Offer{Key: key, Proposer: string(proposer), Late: e.Late}) {
 			n.core.KeyBacked(e.Round)
 		}
+	case decide.CheckUnheard:
+		if !b.omitsUnheard(b.proposals[e.Round].manifest) {
+			n.core.OmitsNone(e.Round)
+		}
 	case decide.Refuse:
 		n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", e.Reason)
 	case decide.Try:

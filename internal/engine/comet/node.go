@@ -48,6 +48,7 @@ type shared struct {
 	core   *decide.Node
 	chain  *chain
 	keys   *validatorKeys
+	doubt  doubt
 }
 
 // node is the running process. It tells the core what happens, and does what that decides.
@@ -76,7 +77,6 @@ type node struct {
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog
 	offSite   offSite
-	doubt     doubt
 	greetings greetings
 	plan      plan
 	// signerChanged is raised when an outside key begins or ceases to fail.

@@ -165,10 +165,14 @@ func (n *node) receive(m message) error {
 	case reportMessage:
 		if heard := m.report; heard != nil && p.link != nil {
 			heard.Keys = m.proven
+			if len(heard.Unheard) > maxNamed {
+				heard.Unheard, heard.HasAsked = nil, false
+			}
 			n.core.Hear(m.peer, *heard)
 			n.keepLogFor(p.key, uint64(max(0, heard.Height)))
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 			n.followSeats()
+			n.hearDoubt(heard)
 		}
 	case collectMessage:
 		n.courier.CollectAt(m.peer, m.height)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // doubt has the peers that a cold start has not waited for, and that may have seen calls which the ledger has lost.
@@ -14,8 +17,12 @@ type doubt struct {
 	asking bool
 	// raised says that the host has been given some.
 	raised bool
-	// fewer, if set, is to take the host's list's place once no later block is known.
+	// fewer, if set, is to take the place of lacked once no later block is known.
 	fewer *[]string
+	// lacked and named are as decide.Node.ShareDoubt last gave them, in order.
+	lacked, named []string
+	// spared has those that the node lacks no more, since over a third of the validators have heard them.
+	spared map[string]bool
 }
 
 // followDoubt comes before the node first answers. A warm start makes no search, so it asks in the background if a
@@ -23,7 +30,7 @@ type doubt struct {
 func (n *node) followDoubt() {
 	if fewer := n.doubt.fewer; fewer != nil && n.core.Proof().Height == 0 {
 		n.doubt.fewer = nil
-		n.host.SetUnheard(*fewer)
+		n.shareDoubt(*fewer)
 	}
 	if n.hasBegun || n.doubt.watched || n.doubt.asking || !n.standsAlone() ||
 		!n.core.HasStarted() || !n.anyDoubts() {
@@ -31,7 +38,7 @@ func (n *node) followDoubt() {
 	}
 	tip := n.searchTip()
 	tip.Running, n.doubt.asking = true, true
-	n.host.SetUnheard(slices.Sorted(maps.Keys(tip.Heads)))
+	n.shareDoubt(slices.Sorted(maps.Keys(tip.Heads)))
 	n.runSearch(n.ctx, tip)
 }
 
@@ -48,7 +55,7 @@ func (n *node) anyDoubts() bool {
 func (n *node) takeDoubt(unheard []string) {
 	if !n.doubt.watched && !n.doubt.asking {
 		n.doubt = doubt{watched: true, raised: unheard != nil}
-		n.host.SetUnheard(unheard)
+		n.shareDoubt(unheard)
 	}
 }
 
@@ -57,5 +64,45 @@ func (n *node) lessenDoubt(ctx context.Context, unheard []string) {
 	n.post(ctx, func() error {
 		n.doubt.fewer = &unheard
 		return nil
+	})
+}
+
+// shareDoubt takes the peers that the node has not heard itself.
+func (n *node) shareDoubt(unheard []string) {
+	d := &n.doubt
+	unheard = slices.DeleteFunc(slices.Clone(unheard), func(peer string) bool { return d.spared[peer] })
+	if d.lacked, d.named = n.core.ShareDoubt(unheard); d.spared == nil {
+		d.spared = map[string]bool{}
+	}
+	for _, peer := range unheard {
+		_, isLacked := slices.BinarySearch(d.lacked, peer)
+		d.spared[peer] = !isLacked
+	}
+	n.host.SetUnheard(d.named)
+}
+
+// hearDoubt follows a sibling's report.
+func (n *node) hearDoubt(report *decide.Report) {
+	if len(n.doubt.named) > 0 || len(report.Unheard) > 0 {
+		n.shareDoubt(n.doubt.lacked)
+	}
+}
+
+// toldDoubt gives the fields of a report. A list that is cut short says nothing of the others.
+func (n *node) toldDoubt() (unheard []string, hasAsked bool) {
+	lacked := n.doubt.lacked
+	return lacked[:min(len(lacked), maxNamed)], n.hasBegun && len(lacked) <= maxNamed
+}
+
+// omitsUnheard reports whether a block could give an index again that a peer has seen, for all that this node knows.
+func (s *shared) omitsUnheard(block *manifest) bool {
+	if len(s.doubt.lacked) == 0 || s.chain.rules < registry.GuardedRules {
+		return false
+	}
+	named := block.riders.decode(s.chain.services).unheard
+	// The host leaves out those that are gone.
+	return slices.ContainsFunc(s.host.Unheard().Peers, func(peer string) bool {
+		_, isLacked := slices.BinarySearch(s.doubt.lacked, peer)
+		return isLacked && !named.Has(peer)
 	})
 }

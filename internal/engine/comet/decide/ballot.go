@@ -76,6 +76,8 @@ type Offer struct {
 	Age time.Duration
 	// NewKey says that it names an encryption key which the node is not yet known to back.
 	NewKey bool
+	// Omits says that it does not name a ledger which the node had yet to hear.
+	Omits bool
 }
 
 type offer struct {
@@ -161,6 +163,12 @@ func (n *Node) Proposed(own Offer) {
 // KeyBacked answers a CheckKey.
 func (n *Node) KeyBacked(round int32) {
 	n.ballot.offers[round].NewKey = false
+	n.wakeBy(n.facts.Now)
+}
+
+// OmitsNone answers a CheckUnheard.
+func (n *Node) OmitsNone(round int32) {
+	n.ballot.offers[round].Omits = false
 	n.wakeBy(n.facts.Now)
 }
 

@@ -78,6 +78,8 @@ type (
 		Round int32
 		Late  bool
 	}
+	// CheckUnheard calls OmitsNone if a round's proposal names every ledger that the node has yet to hear.
+	CheckUnheard struct{ Round int32 }
 	// Refuse logs why a block gets no vote.
 	Refuse struct{ Reason error }
 	// Try runs a block in the place of the one on trial.

@@ -43,6 +43,9 @@ type Facts struct {
 	Unlifted string
 	// LiftsTo is as in Report.
 	LiftsTo uint32
+	// Unheard and HasAsked are as in Report.
+	Unheard  []string
+	HasAsked bool
 	// Base is the last block that the node's generation has inherited. No vote leads there, so the node must copy it.
 	Base int64
 	// Held, if set, is why nodes of another generation keep this one from taking any part.

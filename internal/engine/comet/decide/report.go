@@ -34,6 +34,9 @@ type Report struct {
 	Searching bool `json:"searching,omitempty"`
 	// InDoubt says that it has gone on from a cold start without the answers of some other ledgers.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Unheard names those that it still lacks. HasAsked says that it doubts no others.
+	Unheard  []string `json:"unheard,omitempty"`
+	HasAsked bool     `json:"has_asked,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Late says that it has lately had its blocks well after a quorum, and is not to be waited for as a proposer.
@@ -77,6 +80,8 @@ type news struct {
 	keys                       int
 	passed                     Step
 	liftsTo                    uint32
+	unheard                    int
+	hasAsked                   bool
 }
 
 // Meet says that a peer has connected. It is owed a report.
@@ -89,7 +94,7 @@ func (n *Node) report() {
 	}
 	now := news{
 		n.height, n.wanted(), n.witness(), n.oneShort(), n.signing, n.isSearching(), n.facts.Late, len(n.own),
-		n.passed, n.facts.LiftsTo,
+		n.passed, n.facts.LiftsTo, len(n.facts.Unheard), n.facts.HasAsked,
 	}
 	every := max(reportEvery, 3*n.cfg.Interval/2)
 	if n.Idle() && n.answering && n.facts.Attested == n.facts.Height && n.facts.ClockSteady {
@@ -102,7 +107,7 @@ func (n *Node) report() {
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
 		Searching: now.searching, Signing: n.signing, Passed: n.passed.Number(), Last: n.last, LiftsTo: now.liftsTo,
-		Wanted: now.wanted, CoreWait: n.coreWait, Late: now.late,
+		Wanted: now.wanted, CoreWait: n.coreWait, Late: now.late, Unheard: n.facts.Unheard, HasAsked: now.hasAsked,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))

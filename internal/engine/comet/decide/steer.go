@@ -125,6 +125,9 @@ func (n *Node) giveProposal() {
 	case p.NewKey && !backed:
 		n.do(CheckKey{Round: p.Round, Late: int(p.Round) > quorum.Faulty(len(b.Turns))})
 		n.wakeBy(n.facts.Now.Add(keyPoll))
+	case p.Omits && !backed:
+		n.do(CheckUnheard{p.Round})
+		n.wakeBy(n.facts.Now.Add(keyPoll))
 	case !here || !n.due(b.granted.Add(-n.cfg.Interval/4)):
 	case objection == nil || backed:
 		p.givenTo = n.machine
