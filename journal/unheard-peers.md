@@ -66,6 +66,8 @@ The first run showed a node whose list grew again. A warm start that called off 
 
 A peer's own deliveries were not taken for its answer, since only a clock would tell that one was sealed after the boot. Nor were siblings' words, which would need each node's list in its reports.
 
+Siblings' words [count since](bugs/one-proposer-ends-the-doubt.md), and validators check the proposer's list.
+
 ## The cost
 
 - After a cold start, a call to a peer that is down is refused, where it used to be saved and wait. `ferry proceed` ends that.

@@ -485,6 +485,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
 - [old-stray-holds-a-plain-restart](old-stray-holds-a-plain-restart.md): An old stray made a plain restart wait for its backlog.
+- [old-survivor-cannot-settle](old-survivor-cannot-settle.md): A survivor on 0.7.0 could not settle with a ledger under rules 8 if a result had a document.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-backup-brings-erased-content-back](older-backup-brings-erased-content-back.md): A backup from 0.7.0 brought erased content back for a day.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
@@ -519,6 +520,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
 - [one-peers-runaways-shut-others-out](one-peers-runaways-shut-others-out.md): One peer's runaways shut a module's other peers out.
+- [one-proposer-ends-the-doubt](one-proposer-ends-the-doubt.md): One proposer could give an unheard peer's index again, and `proceed` on two nodes of four did not end the doubt.
 - [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.

@@ -55,6 +55,9 @@ func (n *node) perform(effect any) error {
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
 		e.InDoubt, e.Lifted = n.disk.hindsight.IsInDoubt(), n.chain.lifted
+		if len(e.Unheard) > 0 {
+			e.UnheardSinceMs = n.doubt.sinceMs
+		}
 		encoded, _ := json.Marshal(e) // every field has a type that marshals
 		n.broadcast(reportMessage, e.Height, encoded)
 

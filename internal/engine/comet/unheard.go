@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -23,6 +25,8 @@ type doubt struct {
 	lacked, named []string
 	// spared has those that the node lacks no more, since over a third of the validators have heard them.
 	spared map[string]bool
+	// sinceMs is when it first lacked any, which is after every lost block. latestMs is the last that any node has said.
+	sinceMs, latestMs int64
 }
 
 // followDoubt comes before the node first answers. A warm start makes no search, so it asks in the background if a
@@ -54,7 +58,7 @@ func (n *node) anyDoubts() bool {
 // takeDoubt takes the peers that a search lacks when it lets the node go on.
 func (n *node) takeDoubt(unheard []string) {
 	if !n.doubt.watched && !n.doubt.asking {
-		n.doubt = doubt{watched: true, raised: unheard != nil}
+		n.doubt = doubt{watched: true, raised: unheard != nil, latestMs: n.doubt.latestMs}
 		n.shareDoubt(unheard)
 	}
 }
@@ -78,11 +82,16 @@ func (n *node) shareDoubt(unheard []string) {
 		_, isLacked := slices.BinarySearch(d.lacked, peer)
 		d.spared[peer] = !isLacked
 	}
+	if d.sinceMs == 0 && len(d.lacked) > 0 {
+		d.sinceMs = time.Now().UnixMilli()
+		d.latestMs = max(d.latestMs, d.sinceMs)
+	}
 	n.host.SetUnheard(d.named)
 }
 
 // hearDoubt follows a sibling's report.
 func (n *node) hearDoubt(report *decide.Report) {
+	n.doubt.latestMs = max(n.doubt.latestMs, report.UnheardSinceMs)
 	if len(n.doubt.named) > 0 || len(report.Unheard) > 0 {
 		n.shareDoubt(n.doubt.lacked)
 	}
@@ -94,15 +103,30 @@ func (n *node) toldDoubt() (unheard []string, hasAsked bool) {
 	return lacked[:min(len(lacked), maxNamed)], n.hasBegun && len(lacked) <= maxNamed
 }
 
-// omitsUnheard reports whether a block could give an index again that a peer has seen, for all that this node knows.
+// namedUnheard is for this node's block. A later time only has more keys wait, so it takes any node's word for that.
+func (s *shared) namedUnheard() broker.Unheard {
+	named := s.host.Unheard()
+	named.SinceMs = max(named.SinceMs, s.doubt.latestMs)
+	return named
+}
+
+// omitsUnheard reports whether a block could give an index or deny a key that a peer has, for all that this node knows.
 func (s *shared) omitsUnheard(block *manifest) bool {
 	if len(s.doubt.lacked) == 0 || s.chain.rules < registry.GuardedRules {
 		return false
 	}
 	named := block.riders.decode(s.chain.services).unheard
 	// The host leaves out those that are gone.
-	return slices.ContainsFunc(s.host.Unheard().Peers, func(peer string) bool {
-		_, isLacked := slices.BinarySearch(s.doubt.lacked, peer)
-		return isLacked && !named.Has(peer)
+	return s.doubt.isOmittedBy(named, s.host.Unheard().Peers)
+}
+
+// isOmittedBy counts only some peers. A block must name one of them, or it would let every key be withdrawn.
+func (d *doubt) isOmittedBy(named broker.Unheard, peers []string) bool {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer string) bool {
+		_, isLacked := slices.BinarySearch(d.lacked, peer)
+		return !isLacked
 	})
+	isListed := func(peer string) bool { return slices.Contains(named.Peers, peer) }
+	return len(peers) > 0 && (named.SinceMs < d.sinceMs || !slices.ContainsFunc(peers, isListed) ||
+		slices.ContainsFunc(peers, func(peer string) bool { return !named.Has(peer) }))
 }

@@ -147,6 +147,17 @@ func (c *SettledCall) heed(verdict *route.Message) error {
 	return nil
 }
 
+// OmitDocuments makes a file that a survivor under rules 7 can apply. It describes what its outcomes then lack.
+func (s *Settlement) OmitDocuments() (omitted []string) {
+	for i, call := range s.Calls {
+		for _, ref := range call.Attachments.Refs() {
+			omitted = append(omitted, fmt.Sprintf("the result of %.70q has the document %s", call.Key, ref.ID))
+		}
+		s.Calls[i].Attachments = nil
+	}
+	return omitted
+}
+
 func setOf(deals []registry.Key) map[registry.Key]bool {
 	set := map[registry.Key]bool{}
 	for _, id := range deals {

@@ -216,4 +216,11 @@ func TestASettlementKeepsAResultsDocuments(t *testing.T) {
 	if len(agreed) != 3 || !slices.Equal(agreed[1].Attachments.Refs(), permit.Refs) || agreed[2].Attachments != nil {
 		t.Errorf("the change has %+v", agreed)
 	}
+	omitted := s.OmitDocuments()
+	if len(omitted) != 2 || !strings.Contains(omitted[0], permit.Refs[0].ID.String()) {
+		t.Errorf("it omits %q", omitted)
+	}
+	if part := signedParts(t, s)[0]; part.Rules() != registry.SettlementRules {
+		t.Errorf("without them, the change has %+v", part.Calls)
+	}
 }

@@ -49,6 +49,8 @@ func printSettlement(cmd *cobra.Command, s *admin.Settlement, path, next string)
 		if tally.Documents > 0 {
 			fmt.Fprintf(w, "The results name %s, which %s cannot fetch: pass them on from the store of %s.\n",
 				count(tally.Documents, "document"), s.Ledger, s.Gone)
+			fmt.Fprintf(w, "So %s needs rules 8 to apply it. If it cannot upgrade, sign with --omit-documents.\n",
+				s.Ledger)
 		}
 		fmt.Fprintln(w, "next:", next)
 	})

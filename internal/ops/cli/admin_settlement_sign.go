@@ -47,6 +47,8 @@ This takes the member's record key, or in a network without records the ledger's
 		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
 	committed := cmd.Flags().StringSlice("committed", nil, "your records show that these locked `deals` committed")
 	written := cmd.Flags().Int("written", 0, "you have yourself written the outcomes of this `number` of calls")
+	omit := cmd.Flags().Bool("omit-documents", false,
+		"list the results' documents and leave them out of the file, for a survivor that must stay under rules 7")
 	reused := cmd.Flags().StringSlice("without", nil,
 		"these `nodes` are gone, though their addresses take connections; or the survivor, if it is out of reach")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -80,6 +82,11 @@ This takes the member's record key, or in a network without records the ledger's
 		}
 		if err := g.decide(*rest); err != nil {
 			return err
+		}
+		if *omit {
+			for _, omitted := range s.OmitDocuments() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Tell %s yourself that %s.\n", s.Ledger, omitted)
+			}
 		}
 		if err := s.Sign(key); err != nil {
 			return err

@@ -37,6 +37,8 @@ type Report struct {
 	// Unheard names those that it still lacks. HasAsked says that it doubts no others.
 	Unheard  []string `json:"unheard,omitempty"`
 	HasAsked bool     `json:"has_asked,omitempty"`
+	// UnheardSinceMs is when it began to lack those.
+	UnheardSinceMs int64 `json:"unheard_since_ms,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Late says that it has lately had its blocks well after a quorum, and is not to be waited for as a proposer.
