@@ -43,6 +43,11 @@ func startBehind(t *testing.T, front func(*http.Request)) (w *world, bucketDir s
 
 const stillUnheard = "bank has not answered since this ledger's cold start"
 
+func (w *world) notesDoubt(node string) bool {
+	note, _ := os.ReadFile(filepath.Join(w.Layout.NodeState(node), hindsight.File))
+	return strings.Contains(string(note), "in_doubt")
+}
+
 // B6: only the pairs with the member that is down wait for it.
 func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
 	w, _ := startWithTwoPeers(t)
@@ -58,10 +63,7 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 		w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
 		w.Start(node)
 		w.Succeeds("call port/echo mint/echo --key after-"+node, "executed")
-		w.Until(node+" has asked for itself", func() bool {
-			note, _ := os.ReadFile(filepath.Join(w.Layout.NodeState(node), hindsight.File))
-			return strings.Contains(string(note), "in_doubt")
-		})
+		w.Until(node+" has asked for itself", func() bool { return w.notesDoubt(node) })
 	}
 	w.Revive("port.gateway0")
 	w.Eventually("call port/echo bank/echo --key second --wait 1s", stillUnheard)
@@ -107,7 +109,9 @@ func bootBesideItsGateway(t *testing.T) *world {
 // B1: a node that alone was told to go on is like a faulty one. The withdrawals take every proposer's turn.
 func TestOneValidatorEndsNoDoubtInItsOwnBlocks(t *testing.T) {
 	w := bootBesideItsGateway(t)
+	w.Until("node 0 is in doubt", func() bool { return w.notesDoubt("port.node0") })
 	w.proceedOn("port.node0")
+	w.Until("node 0 has gone on", func() bool { return !w.notesDoubt("port.node0") })
 	for from, key := w.height(), 0; w.height() < from+12; key++ {
 		w.Eventually("withdraw port/echo unknown-"+strconv.Itoa(key)+" --wait 1s", stillUnheard)
 	}
