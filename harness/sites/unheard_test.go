@@ -164,8 +164,8 @@ func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
 	w.Succeeds("call port/echo mint/echo --key second", "executed")
 }
 
-// B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
-func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
+// loseAPayment leaves port stopped, and put back with its bucket to before a call that only bank has seen.
+func loseAPayment(t *testing.T) (_ *world, lostHeight uint64) {
 	w, bucketDir := startWithTwoPeers(t)
 	w.Stop("mint.node0")
 	w.kill(w.portProcesses())
@@ -179,11 +179,62 @@ func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	}
 	w.startPort()
 	w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
+	lostHeight = w.height()
 	w.cutPower()
 	w.Stop("relay-0")
 	for i, dir := range dirs {
 		w.Must(errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(snapshot, strconv.Itoa(i)), dir)))
 	}
+	return w, lostHeight
+}
+
+// B1: the ledger has made other blocks of the lost ones' heights by the time that bank is back.
+func TestADoubtOutlastsRestartsAndRotations(t *testing.T) {
+	roll := func(w *world, forgetting bool) {
+		for _, node := range portNodes {
+			w.Stop(node)
+			if forgetting {
+				w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
+			}
+			w.Start(node)
+			w.Until(node+" is in doubt", func() bool { return w.notesDoubt(node) })
+			w.Succeeds("call port/echo mint/echo --detach --key after-" + node)
+		}
+	}
+	rotate := func(w *world) { w.Succeeds("admin rotate port") }
+	for name, meanwhile := range map[string]func(*world){
+		"restarts":                func(w *world) { roll(w, false) },
+		"new machines":            func(w *world) { roll(w, true) },
+		"a rotation and restarts": func(w *world) { rotate(w); roll(w, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, lostHeight := loseAPayment(t)
+			w.Stop("bank.node0")
+			w.Start("mint.node0")
+			w.startPort()
+			w.Until("port is past the lost blocks", func() bool {
+				w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
+				return w.height() > lostHeight+4
+			})
+			meanwhile(w)
+			for _, node := range portNodes {
+				w.Must(os.Truncate(w.Layout.Log(node), 0))
+			}
+			w.Start("bank.node0")
+			w.Until("port stops, or takes bank for heard", func() bool {
+				return w.hasLogged("two histories", portNodes...) || w.hasLogged("every peer has now", portNodes...)
+			})
+			if w.hasLogged("every peer has now", portNodes...) {
+				t.Error("a node has dropped its doubt")
+			}
+			w.kill(w.portProcesses())
+		})
+	}
+}
+
+// B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
+func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
+	w, _ := loseAPayment(t)
 	w.Pause(w.Process("bank.node0"))
 	w.Start("mint.node0")
 	w.startPort()

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
@@ -28,6 +29,29 @@ func (n *Node) successionBy(proved func(height uint64) (*ledgerv1.Block, error))
 
 // RootAt returns the validators in office at a block, up to the one after the store's last.
 func (n *Node) RootAt(height uint64) (route.TrustRoot, error) { return n.succession().RootAt(height) }
+
+// mostRetired is as many sets as a peer keeps an attestation of.
+const mostRetired = 8
+
+// RetiredAfter returns the last few sets of validators that have handed over after a block.
+func (n *Node) RetiredAfter(height uint64) (retired []route.TrustRoot, failure error) {
+	defer kv.Catch(&failure)
+	s := n.succession()
+	if s.Registry == nil {
+		return nil, nil
+	}
+	for _, rotation := range slices.Backward(s.Registry.Rotations) {
+		if rotation <= height || len(retired) == mostRetired {
+			break
+		}
+		root, err := s.RootAt(rotation)
+		if err != nil {
+			return nil, err
+		}
+		retired = append(retired, root)
+	}
+	return retired, nil
+}
 
 // Unseated returns the validators that each committed reseating has replaced, by its height.
 func (n *Node) Unseated() (former map[uint64]route.TrustRoot, failure error) {

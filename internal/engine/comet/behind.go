@@ -49,6 +49,11 @@ func (n *node) search() {
 
 // runSearch shows the peers what it finds.
 func (n *node) runSearch(ctx context.Context, tip hindsight.Tip) {
+	if tip.CheckFence != nil {
+		tip.CheckWitness = func(ctx context.Context, source string, untrusted [][]byte) error {
+			return n.checkWitness(ctx, tip, source, untrusted)
+		}
+	}
 	n.workers.Go(func() {
 		err := n.disk.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
 			n.post(ctx, func() error {
@@ -103,12 +108,12 @@ func (n *node) ownChain() hindsight.Chain {
 	}
 	return hindsight.Chain{
 		Tip: n.tip(), Began: n.began, Block: block, TimeMs: last.GetTimeUnixMs(), Unseated: n.unseated,
-		Generation: n.cfg.generation,
+		Generation: n.cfg.generation, RetiredAfter: n.catchup.RetiredAfter,
 	}
 }
 
-// weigh is a sighting.Config's. It runs off the driver, since a block may have to come from the archive.
-func (n *node) weigh(ctx context.Context, source string, untrusted [][]byte) error {
+// withOwnChain runs off the driver, since a block may have to come from the archive. It ends the node for a rival.
+func (n *node) withOwnChain(ctx context.Context, compare func(hindsight.Chain) error) error {
 	asked := make(chan hindsight.Chain, 1)
 	n.post(ctx, func() error {
 		n.noteStart() // Blocks may have been copied in this very turn, and are from before the node began.
@@ -117,20 +122,39 @@ func (n *node) weigh(ctx context.Context, source string, untrusted [][]byte) err
 	})
 	select {
 	case own := <-asked:
-		proof, err := n.disk.hindsight.Compare(ctx, own, source, untrusted...)
+		err := compare(own)
 		if errors.Is(err, hindsight.ErrRival) {
 			n.post(n.ctx, func() error { return err })
-		} else if proof != nil {
-			n.post(n.ctx, func() error {
-				n.shareProof(proof)
-				return nil
-			})
-			return errors.New(proof.Explain(own.Height))
 		}
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// weigh is a sighting.Config's.
+func (n *node) weigh(ctx context.Context, source string, untrusted [][]byte) error {
+	return n.withOwnChain(ctx, func(own hindsight.Chain) error {
+		proof, err := n.disk.hindsight.Compare(ctx, own, source, untrusted...)
+		if proof == nil || errors.Is(err, hindsight.ErrRival) {
+			return err
+		}
+		n.post(n.ctx, func() error {
+			n.shareProof(proof)
+			return nil
+		})
+		return errors.New(proof.Explain(own.Height))
+	})
+}
+
+// checkWitness is a hindsight.Tip's.
+func (n *node) checkWitness(ctx context.Context, tip hindsight.Tip, source string, untrusted [][]byte) error {
+	if len(untrusted) == 0 {
+		return nil
+	}
+	return n.withOwnChain(ctx, func(own hindsight.Chain) error {
+		return n.disk.hindsight.CheckWitness(ctx, tip, own, source, untrusted)
+	})
 }
 
 func (n *node) shareProof(proof *hindsight.Proof) {

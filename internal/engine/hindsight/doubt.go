@@ -1,5 +1,13 @@
 package hindsight
 
+import (
+	"context"
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
 // A bucket may have gone back with the disks. So a cold start that it has spared the wait for a peer stays in doubt
 // about that peer, across restarts, until it has answered. See journal/unheard-peers.md.
 
@@ -30,6 +38,64 @@ func (s *Search) noteDoubt(tip Tip, unheard []Unheard) (names []string, _ error)
 	if s.memory.InDoubt == (names != nil) {
 		return names, nil
 	}
-	s.memory.InDoubt = names != nil
+	if s.memory.InDoubt, s.memory.DoubtedAfter, s.memory.DoubtedRoot = names != nil, 0, nil; names != nil {
+		s.memory.DoubtedAfter, s.memory.DoubtedRoot = tip.soundUpTo(), tip.Root.Encode()
+	}
 	return names, s.memory.store(s.disk, s.dir)
+}
+
+// soundUpTo is zero for a node that takes up its siblings' doubt, since it cannot tell where that began.
+func (t Tip) soundUpTo() uint64 {
+	if t.Running {
+		return 0
+	}
+	return t.Height
+}
+
+// doubted returns where the node's data ended when its doubt began, if it has one.
+func (s *Search) doubted() (_ Tip, isInDoubt bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	root, err := route.DecodeTrustRoot(s.memory.DoubtedRoot)
+	return Tip{Height: s.memory.DoubtedAfter, Root: root}, s.memory.InDoubt && err == nil
+}
+
+// CheckWitness fails unless each block that a member shows a search, and that may be from after the doubt began, is the
+// node's own. The ledger has gone on meanwhile, so a lost block is no longer a later one. Validators that had left
+// before then may have lost their keys, so their word only keeps that member unheard.
+func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source string, untrusted [][]byte) error {
+	began, isInDoubt := s.doubted()
+	if !isInDoubt {
+		began = Tip{Height: tip.soundUpTo(), Root: tip.Root}
+	}
+	retired, err := own.RetiredAfter(began.Height)
+	if err != nil {
+		return err
+	}
+	for _, root := range append(retired, own.Root) {
+		proofs, err := s.Weigh(Tip{Height: began.Height, GenesisMs: own.GenesisMs, Root: root}, source, untrusted)
+		if err != nil {
+			return err
+		}
+		isInOffice := root.Equal(own.Root)
+		for _, proof := range proofs {
+			isFirst := proof.timeMs <= own.TimeMs
+			if proof.Height <= own.Height {
+				block, err := own.Block(ctx, proof.Height)
+				if err != nil {
+					return fmt.Errorf("%w: %w", errUnread, err)
+				} else if event.CommitmentOf(block) == proof.commitment {
+					continue
+				}
+				isFirst = proof.precedes(block)
+			} else if isInOffice {
+				continue // The search finds a later block.
+			}
+			if isFirst && (isInOffice || root.Equal(began.Root)) {
+				return s.rival(proof)
+			}
+			return fmt.Errorf("it holds an attestation of another block %d than this node's", proof.Height)
+		}
+	}
+	return nil
 }

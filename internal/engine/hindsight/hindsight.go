@@ -43,6 +43,8 @@ type Tip struct {
 	CheckFence func(ctx context.Context, height uint64) error
 	// Running says that the node has gone on already, and asks only to end a doubt.
 	Running bool
+	// CheckWitness, if set, fails if what a member shows must keep it unheard. Any goroutine may call it.
+	CheckWitness func(ctx context.Context, source string, untrusted [][]byte) error
 	// IsAwaited, if set, reports whether a call waits for a peer's answer. Any goroutine may call it.
 	IsAwaited func(peer string) bool
 	watermark.Start

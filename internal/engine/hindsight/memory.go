@@ -35,6 +35,9 @@ type memory struct {
 	Disowned []string `json:"disowned,omitempty"`
 	// InDoubt says that the node has gone on from a cold start without the answers of some peers.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// DoubtedAfter is the last block that the lost history must share, and DoubtedRoot attested the next.
+	DoubtedAfter uint64 `json:"doubted_after,omitempty"`
+	DoubtedRoot  []byte `json:"doubted_root,omitempty"`
 	// LostBeforeMs is the generation's.
 	LostBeforeMs int64 `json:"lost_before_ms,omitempty"`
 }

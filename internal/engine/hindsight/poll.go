@@ -134,8 +134,12 @@ func (p *poll) request(source Source) {
 	defer cancel()
 	began := time.Now()
 	untrusted, err := source.Ask(ctx, p.tip)
+	took, hasAnswered := time.Since(began), err == nil || errors.Is(err, sighting.ErrOldData)
+	if hasAnswered && source.Of.Role == Member && p.tip.CheckWitness != nil {
+		err = cmp.Or(p.tip.CheckWitness(ctx, source.Name, untrusted), err)
+	}
 	select {
-	case p.replies <- reply{source.Name, source.Of, untrusted, err, time.Since(began)}:
+	case p.replies <- reply{source.Name, source.Of, untrusted, err, took}:
 	case <-p.ctx.Done():
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // ErrRival ends a node that has gone on from old data.
@@ -26,6 +27,8 @@ type Chain struct {
 	// TimeMs is that of the last block. Unseated, if set, lists where the history ended before each reseating.
 	TimeMs   int64
 	Unseated func() []Tip
+	// RetiredAfter lists the last few sets of validators that have handed over after a block. CheckWitness needs it.
+	RetiredAfter func(height uint64) ([]route.TrustRoot, error)
 	// Generation is zero for a simulated ledger.
 	Generation generation.Generation
 }
@@ -71,6 +74,10 @@ func (s *Search) proofsAgainst(
 	// Unseated keys may be in other hands, so only the ledger's own gateways are heard with what they have signed.
 	if source == sighting.Gateway && own.Unseated != nil {
 		tips = append(tips, own.Unseated()...)
+	}
+	if began, isInDoubt := s.doubted(); isInDoubt && !began.Root.Equal(own.Root) {
+		began.GenesisMs = own.GenesisMs
+		tips = append(tips, began)
 	}
 	var firstMs int64
 	if base := own.Generation.Height; source == sighting.Gateway && own.Generation.Lossy {
