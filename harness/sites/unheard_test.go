@@ -113,8 +113,11 @@ func TestOneValidatorEndsNoDoubtInItsOwnBlocks(t *testing.T) {
 	w.proceedOn("port.node0")
 	w.Until("node 0 has gone on", func() bool { return !w.notesDoubt("port.node0") })
 	for from, key := w.height(), 0; w.height() < from+12; key++ {
-		w.Eventually("withdraw port/echo unknown-"+strconv.Itoa(key)+" --wait 1s", stillUnheard)
+		if said, _, code := w.Try("withdraw", "port/echo", "unknown-"+strconv.Itoa(key), "--wait", "1s"); code == 0 {
+			t.Fatal(said)
+		}
 	}
+	w.Eventually("withdraw port/echo unknown --wait 1s", stillUnheard)
 }
 
 // E5

@@ -687,6 +687,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
 - [rest-outlasts-a-call-whose-delivery-was-lost](rest-outlasts-a-call-whose-delivery-was-lost.md): A rest outlasted a call whose delivery was lost.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
+- [restart-ends-a-doubt](restart-ends-a-doubt.md): A restart or a rotation ended a cold start's doubt, and an executed call was denied.
 - [restart-forgets-a-peers-lead](restart-forgets-a-peers-lead.md): A restart made a node forget that a peer's clock was ahead.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.

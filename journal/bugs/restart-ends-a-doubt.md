@@ -1,0 +1,14 @@
+# A restart or a rotation ended a cold start's doubt
+
+A tester, a model, put a ledger back with its bucket while the one witness was down. The ledger doubted that peer, and ran on. After a rolling restart, a second boot or a rotation, the peer returned and passed for heard. The ledger denied an executed call, and gave its index again.
+
+**Cause.** A witness counted against the data only with a later block, by the present validators. Only the fact of the doubt outlasted a restart, so the lost block was no longer later. After a rotation it was by other keys.
+
+**Fix.** The node notes the block and the validators at which its doubt began. A member is heard only if each block that it shows from after there is the node's own. An earlier one in its place, by those validators or the present ones, stops the node.
+A node with no such note compares all that it is shown. Other retired keys may be in other hands, so their word only keeps that member unheard, as its silence would.
+
+To pass the height on in reports was not built. A liar could name one early enough for stolen keys to stop the ledger.
+
+**Cost.** A node that takes up its siblings' doubt reads one old block for each attestation of a peer's.
+
+**Test.** `TestADoubtOutlastsRestartsAndRotations`.
