@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestASpareCountsForNothingInAMove(t *testing.T) {
@@ -147,5 +149,32 @@ func TestANodeWithNoStoreFollowsAMoveThatGivesItOne(t *testing.T) {
 	e.Expect("admin archive port "+strings.Join(stores, ","), 0)
 	m.Start()
 	e.machines[0].Stop(e.machines[0].node)
+	e.call()
+}
+
+func TestANodeThatIsBackDuringAMoveFollowsIt(t *testing.T) {
+	var probed, isBack atomic.Bool
+	first := newSwitchedBucket(t)
+	second := frontedBucket(t, func(r *http.Request) {
+		for probed.Store(true); !isBack.Load() && r.Context().Err() == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	e := newEstateIn(t, first.url)
+	late := e.machines[3]
+	late.Stop(late.node)
+	move := e.Command(t.Context(), "admin", "archive", "port", second)
+	e.Must(move.Start())
+	e.until("the others probe the bucket", probed.Load)
+	late.Start()
+	e.awaitHealth()
+	isBack.Store(true)
+	if move.Wait() != nil {
+		e.Eventually("admin archive port "+second, "now sign through") // A probe has run out of time.
+	}
+	e.until("the node has moved", func() bool {
+		note, _ := os.ReadFile(filepath.Join(late.Layout.ProcessKeys(late.node), "archive.json"))
+		return strings.Contains(string(note), second)
+	})
 	e.call()
 }

@@ -134,3 +134,20 @@ func TestNoRealNodeFollowsARehearsal(t *testing.T) {
 		t.Error("a real node has followed the rehearsal")
 	}
 }
+
+func TestARehearsalWhoseCheckpointIsGoneIsToldToCopyItsFirstMachine(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.destroy(false)
+	moved := w.newAddresses(w.Network.Ledger("port").Nodes)
+	first, second := w.kitMachine(moved, "port.node0"), w.kitMachine(moved, "port.node1")
+	var done process.Restored
+	first.Decode(first.OK("restore", "port", "--rehearsal", "--json"), &done)
+	for _, pruned := range append(objects(archive, "port.recovery/*/c*"), objects(archive, "*/*/b*/h*0001.*")...) {
+		w.Must(os.Remove(pruned))
+	}
+	join := "restore port --rehearsal --generation " + done.Generation.String()
+	second.Expect(join, 1, "a copy of the first machine's data")
+	second.Expect(join+" "+first.Layout.NodeData("port.node0"), 0)
+}

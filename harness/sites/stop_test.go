@@ -263,6 +263,36 @@ func TestARestoreKeepsWhatWasConfirmedUntilItsStop(t *testing.T) {
 	w.Eventually("trace late --from port", "executed")
 }
 
+// E2: the old site goes on while the restore reads, and bank sees that.
+func TestARestoreStopsASiteThatIsStillBusy(t *testing.T) {
+	t.Parallel()
+	var between atomic.Pointer[func()]
+	bucket := frontedBucket(t, func(r *http.Request) {
+		// A restore reads what the ledger kept for others once it has the blocks.
+		if strings.HasSuffix(r.URL.Query().Get("prefix"), "port.recovery/w") {
+			if do := between.Swap(nil); do != nil {
+				(*do)()
+			}
+		}
+	})
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	w.Eventually("call port/echo bank/echo --key first", "executed")
+	successor := w.kitMachine(w.newAddresses(w.Network.Ledger("port").Nodes), portNodes...)
+	call := func() { w.Try("call", "port/echo", "bank/echo", "--key", "late") }
+
+	between.Store(&call)
+	w.kitMachine(nil, "port.node0").Expect("restore port", 1, "is called old by port.node")
+	w.Eventually("call port/echo bank/echo --key unstopped", "executed")
+
+	call = func() { w.Try("call", "port/echo", "bank/echo", "--key", "later") }
+	between.Store(&call)
+	successor.OK("restore", "port")
+	successor.Expect("calls port/echo --from "+successor.Layout.NodeData("port.node0"), 0, "later")
+	w.Until("the old site has found its stop", func() bool {
+		return w.hasLogged("a recovery has stopped these validators", portNodes...)
+	})
+}
+
 // A validator copies its block before it reads its gate, so stopped ones may still leave copies of the next.
 func TestCopiesThatFollowAStopHoldUpNoRecovery(t *testing.T) {
 	t.Parallel()

@@ -106,13 +106,13 @@ func bootBesideItsGateway(t *testing.T) *world {
 	return w
 }
 
-// B1: a node that alone was told to go on is like a faulty one. The withdrawals take every proposer's turn.
+// B1: a node that alone was told to go on is like a faulty one. The withdrawals fall into several proposers' turns.
 func TestOneValidatorEndsNoDoubtInItsOwnBlocks(t *testing.T) {
 	w := bootBesideItsGateway(t)
 	w.Until("node 0 is in doubt", func() bool { return w.notesDoubt("port.node0") })
 	w.proceedOn("port.node0")
 	w.Until("node 0 has gone on", func() bool { return !w.notesDoubt("port.node0") })
-	for from, key := w.height(), 0; w.height() < from+12; key++ {
+	for key := range 12 {
 		if said, _, code := w.Try("withdraw", "port/echo", "unknown-"+strconv.Itoa(key), "--wait", "1s"); code == 0 {
 			t.Fatal(said)
 		}

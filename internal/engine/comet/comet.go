@@ -109,6 +109,8 @@ type Config struct {
 	Sightings sighting.Config
 	// Placement, if set, is told once the ledger is bound to its bucket.
 	Placement host.Placement
+	// HasMoved, if set, is told of each later edition of the archive that another node claims to have.
+	HasMoved func(edition uint64)
 	// OffLoopback, if set, says whether any node has another address than loopback.
 	OffLoopback *live.Value[bool]
 	// Sources are asked for later blocks at the start.

@@ -55,7 +55,7 @@ func (n *node) perform(effect any) error {
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
 		e.InDoubt, e.Lifted = n.disk.hindsight.IsInDoubt(), n.chain.lifted
-		if len(e.Unheard) > 0 {
+		if e.Edition = n.offSite.edition; len(e.Unheard) > 0 {
 			e.UnheardSinceMs = n.doubt.sinceMs
 		}
 		encoded, _ := json.Marshal(e) // every field has a type that marshals

@@ -48,6 +48,7 @@ func (n *node) depart() (*offsite.Departure, error) {
 	openings := &offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()}
 	if cfg.Placement != nil {
 		openings.Edition = cfg.Placement.Archive().GetEdition()
+		n.offSite.edition = openings.Edition
 	}
 	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite, openings)
 	if !cfg.History.OffSite && departure.IsDue() {

@@ -40,6 +40,8 @@ type offSite struct {
 	alone atomic.Bool
 	// opened has the keeper for other goroutines.
 	opened atomic.Pointer[offsite.Keeper]
+	// edition is that of the archive with which the node has started.
+	edition uint64
 	// bound says that the node's Placement has been told so.
 	bound bool
 }

@@ -173,6 +173,9 @@ func (n *node) receive(m message) error {
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 			n.followSeats()
 			n.hearDoubt(heard)
+			if heard.Edition > n.offSite.edition && n.cfg.HasMoved != nil {
+				n.cfg.HasMoved(heard.Edition)
+			}
 		}
 	case collectMessage:
 		n.courier.CollectAt(m.peer, m.height)

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -58,6 +59,30 @@ type finding struct {
 // hasMember reports whether any other member has answered.
 func (f finding) hasMember() bool {
 	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.Of.Role == hindsight.Member && a.err == nil })
+}
+
+// withoutLaterBlocks counts each member that has seen some as one that has answered.
+func (f finding) withoutLaterBlocks() finding {
+	f.Proof, f.answers = nil, slices.Clone(f.answers)
+	f.Unheard = hindsight.Only(f.Unheard, func(u hindsight.Unheard) bool {
+		return u.Role != hindsight.Member || !u.Objects()
+	})
+	for i, a := range f.answers {
+		if errors.Is(a.err, sighting.ErrOldData) {
+			f.answers[i].err = nil
+		}
+	}
+	return f
+}
+
+// isOutrun reports whether the archive from which the data was read has gained blocks since, and any that is shown.
+func (q inquiry) isOutrun(ctx context.Context, shown *hindsight.Proof) bool {
+	var later uint64
+	_ = readArchive(ctx, q.asker, func(reader *offsite.Reader) (err error) { // What cannot be read excuses nothing.
+		later, err = reader.Later(q.data.Height, q.data.Generation)
+		return err
+	})
+	return later > q.data.Height && (shown == nil || shown.Root.Equal(q.data.Tip.Root) && shown.Height <= later)
 }
 
 // newcomersWithin is the time of a member that only the others' answers have named.

@@ -51,7 +51,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
 	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
 	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics
-	cfg.Placement, cfg.Waiting, cfg.Stuck = placed, p.Waiting, p.Stuck
+	cfg.Placement, cfg.HasMoved, cfg.Waiting, cfg.Stuck = placed, placed.hearOf, p.Waiting, p.Stuck
 	cfg.OffLoopback = ofNodes(p, func(place netfile.Process) bool { return !place.Ledger.IsOnLoopback() })
 	cfg.InOffice = func(is func() bool) { p.Latest.inOffice.Store(&is) }
 	cfg.Answering = func(is bool) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -118,6 +119,8 @@ type placement struct {
 	// restart ends the node's run, and rejoined is raised whenever the node begins to answer.
 	restart  context.CancelCauseFunc
 	rejoined wake.Signal
+	// claimed is the latest edition of which a sibling has told.
+	claimed atomic.Uint64
 
 	mu   sync.Mutex
 	note archiveNote
@@ -190,12 +193,19 @@ func (pl *placement) change(edit func(*archiveNote)) error {
 	return nil
 }
 
+// hearOf is a comet.Config's HasMoved. Only the first claim ends a wait, so a liar's cost one question in each backoff.
+func (pl *placement) hearOf(edition uint64) {
+	if pl.claimed.Swap(max(pl.claimed.Load(), edition)) == 0 {
+		wake.Raise(pl.rejoined)
+	}
+}
+
 // follow brings a node up to date that has missed a move, or has started from an old kit. It asks whenever the node has
-// been away, until ctx ends.
+// been away, and again and again while a move may be under way, until ctx ends.
 func (pl *placement) follow(ctx context.Context) {
 	for retry := (wake.Backoff{First: time.Second, Most: askAgainAfter}); ctx.Err() == nil; {
 		wait := askAgainAfter
-		if err := pl.heedSiblings(ctx); err != nil {
+		if err := pl.heedSiblings(ctx); err != nil || pl.claimed.Load() > pl.Archive().GetEdition() {
 			wait = retry.Next()
 		}
 		select {

@@ -201,7 +201,15 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	question.lossy, question.inherited = accepted || end.Generation.Lossy && end.IsBaseOf(end.Generation), !accepted
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	found, err := question.ask(ctx)
-	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered, unshelved); err != nil {
+	// Validators that still run have always gone on during the reading, so only one that follows their stop can count.
+	refusal, isFirstReading := question.checkNoneSawPast(found, err, done), r.stopper == nil && named.IsZero()
+	isOutrun := err == nil && cmp.Or(refusal, end.doubt) != nil && end.archived && isFirstReading &&
+		!reader.isRehearsal() && question.isOutrun(ctx, found.Proof)
+	if isOutrun {
+		found, end.doubt = found.withoutLaterBlocks(), nil
+		refusal = question.checkNoneSawPast(found, nil, done)
+	}
+	if err := cmp.Or(refusal, remembered, unshelved); err != nil {
 		return nil, err
 	}
 	if !end.archived && hasArchive && !reader.isRehearsal() {
@@ -240,6 +248,8 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	}
 	if err := r.stopOthers(ctx, question, found, done); err != nil {
 		return nil, err
+	} else if isOutrun {
+		return nil, errReadAgain
 	}
 	if err := giveCopies(takers, done); err != nil {
 		return nil, err

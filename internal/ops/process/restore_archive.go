@@ -141,7 +141,10 @@ func readWhole(
 			return joinHistory(ctx, p, past, blocks, reader, options)
 		})
 	})
-	if errors.Is(err, offsite.ErrWhichGeneration) {
+	if options.joined.Rehearsal && archive.IsLoss(err) {
+		next = "the real validators delete what their later checkpoints replace, so give this command a copy of the " +
+			"first machine's data directory"
+	} else if errors.Is(err, offsite.ErrWhichGeneration) {
 		next = "bring the latest network file and keys; if a rehearsal or a faulty node has made the later " +
 			"generation, name the true one by giving " + inGeneration + "GENERATION in place of a directory"
 	}

@@ -55,6 +55,8 @@ type Report struct {
 	LiftsTo uint32 `json:"lifts_to,omitempty"`
 	// Lifted, if set, is the block that it has agreed to lift. Its result there is not an earlier release's.
 	Lifted int64 `json:"lifted,omitempty"`
+	// Edition is that of its archive.
+	Edition uint64 `json:"edition,omitempty"`
 	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
 	Wanted int64 `json:"wanted,omitempty"`
 	// CoreWait is as in Ballot.
