@@ -23,13 +23,19 @@ const carriers = Relay | Gateway
 func (h *Host) registerCarriage(server *connect.Server) {
 	unguarded := connect.NewServer()
 	carriagev1connect.RegisterCarriageServiceHandler(unguarded,
-		carriageService{h, &switchboard.Board{Ledger: h.config.Ledger}})
+		carriageService{h, &switchboard.Board{Ledger: h.config.Ledger, Summon: h.summonFor}})
 	rpcserver.Guard(server, unguarded, func(ctx context.Context, _ string, serve func() error) error {
 		if err := h.Authorize(ctx, carriers); err != nil {
 			return err
 		}
 		return serve()
 	})
+}
+
+func (h *Host) summonFor(lender string) {
+	if latest := h.chain.latest.Load(); latest != nil && latest.roles.registry.Peer(lender) != nil {
+		h.feed.roll.Lack(lender)
+	}
 }
 
 // as runs a job whose context ends if its caller loses its role.

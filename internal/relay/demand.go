@@ -42,6 +42,13 @@ func (r *relay) use(name string) *link {
 	return l
 }
 
+// hold is use for a link that is at hand.
+func (l *link) hold() {
+	l.relay.mu.Lock()
+	defer l.relay.mu.Unlock()
+	l.users++
+}
+
 // release accepts a nil link.
 func (l *link) release() {
 	if l == nil {

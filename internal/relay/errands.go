@@ -4,12 +4,23 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
+
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	"tidewater.example/ferry/internal/transport/carriage"
 )
 
-// maxErrands bounds those that a relay runs for one ledger. A sound node gives it fewer.
+// maxErrands bounds those that a relay runs for one ledger, and its probes of each lender. A sound node gives it fewer.
 const maxErrands = 16
+
+// placesFor returns those of which an errand takes one.
+func (l *link) placesFor(fetch *carriagev1.FetchRequest) *semaphore.Weighted {
+	if !carriage.IsProbe(fetch) || l.relay.view.Load().ledgers[fetch.GetLender()] == nil {
+		return l.errands
+	}
+	places, _ := l.probes.LoadOrStore(fetch.GetLender(), semaphore.NewWeighted(maxErrands))
+	return places.(*semaphore.Weighted)
+}
 
 // runErrands fetches other ledgers' documents for the link's node, until ctx ends. They are encrypted from gateway to
 // gateway, and the relay only passes them on. A node of an earlier release refuses the stream, and has none.
@@ -17,11 +28,14 @@ func (l *link) runErrands(ctx context.Context) {
 	r := l.relay
 	node, service := l.client.Carriage()
 	_ = carriage.Stand(ctx, service, func(errand uint64, fetch *carriagev1.FetchRequest) {
-		if !l.errands.TryAcquire(1) {
+		places := l.placesFor(fetch)
+		if !places.TryAcquire(1) {
 			return
 		}
+		l.hold() // A relay that was summoned only for documents stays while they pass.
 		r.workers.Go(func() {
-			defer l.errands.Release(1)
+			defer l.release()
+			defer places.Release(1)
 			r.carriage.Supply(r.ctx, node, errand, func(ctx context.Context, take carriage.Take) error {
 				nodes := r.view.Load().ledgers[fetch.GetLender()]
 				if len(nodes) == 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type link struct {
 	delay     delay
 	announced announced
 	duty      duty
+	// probes has each lender's places for them, as a *semaphore.Weighted.
+	probes sync.Map
 	// users counts the tracks, posts and errands that need the link. The last let go at usedAt.
 	users  int
 	usedAt time.Duration

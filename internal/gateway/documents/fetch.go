@@ -5,21 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
-	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/spare"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -27,11 +22,6 @@ import (
 )
 
 const (
-	// maxFetches bounds those in progress, and peerFetches those from one peer. Each brings rangeParts at most, and
-	// then waits behind the others, so a large document holds up no small one for long.
-	maxFetches, peerFetches, rangeParts = 48, 6, 32
-	// A path has between these bounds to bring a piece. See lender.
-	leastPatience, mostPatience = time.Second, time.Minute
 	// A want is one gateway's. The others leave it to that one for so long, and a little longer if it is large.
 	standby, longestStandby, standbyRate = time.Second, 3 * time.Second, 100 << 20
 	// The ledger is told of a trouble that has lasted so long, and then of another no more often than troubleEvery.
@@ -39,34 +29,6 @@ const (
 	// freshFor is how long a want that has been read is taken to stand.
 	freshFor = 50 * time.Millisecond
 )
-
-// lender is what the gateway has learnt of the way to one peer's documents.
-type lender struct {
-	// While pieces come late, a fetch also needs alone. So a peer that hangs holds one place at a relay, and a
-	// narrow path is not shared until none of its fetches brings a piece in time.
-	turns, alone *semaphore.Weighted
-	// choice picks a node here, a relay, and a node and a gateway there. It stays until that path fails or crawls.
-	choice atomic.Uint32
-	// patience doubles when a piece does not come in time, and falls again with quick ones.
-	patience atomic.Int64
-	late     atomic.Bool
-	// loggedAt keeps the log to a line a second, in Unix time.
-	loggedAt atomic.Int64
-	wants    wants
-}
-
-func (k *Keeper) lender(peer string) *lender {
-	l := k.lenders[peer]
-	if l == nil {
-		l = &lender{turns: semaphore.NewWeighted(peerFetches), alone: semaphore.NewWeighted(1)}
-		l.choice.Store(rand.Uint32())
-		l.patience.Store(int64(leastPatience))
-		l.wants.changed = wake.NewSignal()
-		l.wants.try = func(ctx context.Context, t *task) (over, moved bool) { return k.try(ctx, l, t) }
-		k.lenders[peer] = l
-	}
-	return l
-}
 
 // fetch is the work on one want.
 type fetch struct {
@@ -215,7 +177,7 @@ func (f *fetch) bring(ctx context.Context) error {
 	if f.head.Manifest == nil {
 		if err := f.chooseFolder(ctx); err != nil {
 			return err
-		} else if !f.sealed && f.want.Size <= rangeParts*document.PartBytes {
+		} else if !f.sealed && f.want.Size <= uint64(f.span.Load())*document.PartBytes {
 			count += int((f.want.Size + document.PartBytes - 1) / document.PartBytes) // That saves a round trip.
 		}
 	} else {
@@ -296,66 +258,10 @@ func (f *fetch) nextRange(missing []int) (first, count int) {
 		slices.Reverse(missing)
 		step = -1
 	}
-	for count < min(len(missing), rangeParts) && missing[count] == missing[0]+step*count {
+	for count < min(len(missing), int(f.span.Load())) && missing[count] == missing[0]+step*count {
 		count++
 	}
 	return min(missing[0], missing[count-1]) + 1, count
-}
-
-var errCrawling = errors.New("the path is slow")
-
-// bringPieces stores those that it gets, and counts them.
-func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ error) {
-	for _, turns := range []*semaphore.Weighted{f.turns, f.alone, f.fetches} {
-		if turns == f.alone && !f.late.Load() {
-			continue
-		}
-		if err := turns.Acquire(ctx, 1); err != nil {
-			return 0, err
-		}
-		defer turns.Release(1)
-	}
-	storing, going := errgroup.WithContext(ctx)
-	storing.SetLimit(partsAtOnce)
-	coming, stop := context.WithCancelCause(going)
-	defer stop(nil)
-	choice, patience, nodes := f.choice.Load(), time.Duration(f.patience.Load()), f.Nodes.Get()
-	errLate := fmt.Errorf("no piece has come from %s in %v", f.want.Peer, patience)
-	late, since := time.AfterFunc(patience, func() { stop(errLate) }), time.Now()
-	defer late.Stop()
-	ticket, cipher := f.secret.Ticket(f.head.id), f.secret.Cipher(f.head.id)
-	var slowest time.Duration
-	err := f.links.Fetch(coming, nodes[choice%uint32(len(nodes))], &carriagev1.FetchRequest{
-		Lender: f.want.Peer, Ticket: ticket[:], First: uint32(first), Count: uint32(count), Choice: choice,
-	}, func(sealed []byte) error {
-		late.Stop()
-		took, number := time.Since(since), first+got
-		if err := f.take(ctx, storing, cipher, number, sealed); err != nil {
-			return err
-		}
-		// A relay that only trickles must not keep the document until its deadline.
-		if got, slowest = got+1, max(slowest, took); took > 2*leastPatience && got < count {
-			return errCrawling
-		}
-		since = time.Now()
-		late.Reset(patience)
-		return nil
-	})
-	if errors.Is(context.Cause(coming), errLate) && err != nil {
-		err = errLate
-		f.patience.Store(int64(min(2*patience, mostPatience)))
-		f.late.Store(patience > leastPatience) // One path that is dead says nothing of the peer.
-	} else if err == nil && slowest < patience/8 {
-		f.patience.Store(int64(max(8*slowest, patience/4, leastPatience)))
-		f.late.Store(false)
-	}
-	if err = cmp.Or(storing.Wait(), err); err != nil {
-		f.choice.CompareAndSwap(choice, choice+1)
-	}
-	if errors.Is(err, errCrawling) {
-		return got, nil
-	}
-	return got, err
 }
 
 // take checks a piece against the ID before any of it is stored.

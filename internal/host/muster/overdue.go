@@ -45,7 +45,8 @@ type Ledger struct {
 // debts is what the peers owe. Only their attested receipts and acks settle it, so no relay's word can.
 type debts struct {
 	Ledger
-	byPeer map[string]*debt
+	// lacks has the peers whose documents do not come.
+	byPeer, lacks map[string]*debt
 	// The timer rings at ringsAt, or not at all if that is zero.
 	timer   *time.Timer
 	ringsAt time.Time
@@ -76,11 +77,16 @@ func (d *debts) stop() {
 	}
 }
 
-// sample is of the peers that are overdue with what a caller waits for.
+// sample is of the peers that are overdue with what a caller waits for, and of those whose documents do not come.
 func (d *debts) sample() map[string]bool {
 	peers := map[string]bool{}
 	for peer, debt := range d.byPeer {
 		if debt.awaited() && !debt.since.IsZero() && len(peers) < visitorSample {
+			peers[peer] = true
+		}
+	}
+	for peer, lack := range d.lacks {
+		if lack.summoned > 0 && !lack.lapsed(time.Now()) && len(peers) < 2*visitorSample {
 			peers[peer] = true
 		}
 	}
@@ -184,14 +190,18 @@ func (r *Roll) look() {
 	}
 	live := r.live()
 	for _, peer := range r.standing(now, due, len(live)) {
-		for _, a := range d.wave(now, d.byPeer[peer], live) {
-			a.overdue[peer] = true
-			a.ask()
-		}
+		summon(d.wave(now, d.byPeer[peer], live), peer)
 	}
 	d.ringsAt = time.Time{}
 	for _, debt := range d.byPeer {
 		r.lookAt(debt.dueAt)
+	}
+}
+
+func summon(wave []*Attendant, peer string) {
+	for _, a := range wave {
+		a.overdue[peer] = true
+		a.ask()
 	}
 }
 

@@ -2,7 +2,8 @@
 //
 // A few relays attend each node. The first two that answer are on duty, and the rest cost nothing until one of those
 // falls silent (roll.go). A relay may also answer and carry nothing, so the node summons them all, a few at a time,
-// for any peer whose answers are overdue (overdue.go). See journal/relays-on-demand.md.
+// for any peer whose answers are overdue (overdue.go), or whose documents do not come (lack.go).
+// See journal/relays-on-demand.md.
 package muster
 
 import (
@@ -80,7 +81,7 @@ func (r *Roll) Open(ledger Ledger) {
 	if r.gather != nil {
 		return
 	}
-	r.debts = debts{Ledger: ledger, byPeer: map[string]*debt{}, openedAt: time.Now()}
+	r.debts = debts{Ledger: ledger, byPeer: map[string]*debt{}, lacks: map[string]*debt{}, openedAt: time.Now()}
 	r.reported = map[string]time.Time{}
 	r.gather = time.AfterFunc(gathering, func() {
 		defer r.lockToRead()()

@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// RelayErrands bounds what one relay fetches at once, and what it supplies.
-	RelayErrands = 8
-	// ownerErrands bounds the fetches of one member's relays, and sideErrands those of all relays, or of all gateways.
-	ownerErrands, sideErrands = 2 * RelayErrands, 64
+	// unreadCalls bounds the errands that a stand has yet to read.
+	unreadCalls = 1024
 	// maxStands bounds one key's streams. It needs one, and others are left from before a cut.
 	maxStands = 4
 	// patience is how long a piece may take to come, or to go.
@@ -37,14 +35,17 @@ type Party struct {
 	Owner string
 }
 
-// Board is safe for concurrent use, and ready when zero but for its ledger's name.
+// Board is safe for concurrent use, and ready once its exported fields are set.
 type Board struct {
 	Ledger string
+	// Summon is told of each gateway's fetch that fails or is slow.
+	Summon func(lender string)
 
 	mu      sync.Mutex
 	stands  []*stand
 	errands map[uint64]*errand
 	last    uint64
+	faults  faults
 }
 
 type stand struct {
@@ -66,16 +67,19 @@ func (s *stand) callOff(errand uint64) {
 type errand struct {
 	number            uint64
 	fetcher, supplier Party
-	pieces            chan *carriagev1.SupplyRequest
+	lender            string
+	// aside says that it is a gateway's probe, which counts only against its lender.
+	aside  bool
+	pieces chan *carriagev1.SupplyRequest
 	// ctx ends with the fetch.
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	taken bool
+	ctx         context.Context
+	end         context.CancelCauseFunc
+	taken, slow bool
 }
 
 // Stand gives a party errands until ctx ends.
 func (b *Board) Stand(ctx context.Context, who Party, send func(*carriagev1.StandResponse) error) error {
-	s := &stand{Party: who, calls: make(chan *carriagev1.StandResponse, 2*sideErrands)}
+	s := &stand{Party: who, calls: make(chan *carriagev1.StandResponse, unreadCalls)}
 	s.ctx, s.end = context.WithCancel(ctx)
 	defer s.end()
 	b.join(s)
@@ -107,74 +111,77 @@ func (b *Board) join(s *stand) {
 }
 
 // Fetch passes on the pieces that one party of the other kind supplies.
-func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) (err error) {
-	e := &errand{fetcher: who, pieces: make(chan *carriagev1.SupplyRequest)}
+func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) error {
+	e := &errand{
+		fetcher: who, lender: fetch.GetLender(), aside: who.Gateway && carriage.IsProbe(fetch),
+		pieces: make(chan *carriagev1.SupplyRequest),
+	}
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	defer e.end(nil)
 	s, err := b.open(e, fetch)
-	if err != nil {
-		return err
+	if err == nil {
+		var waited time.Duration
+		pieces := min(fetch.GetCount(), carriage.MostPieces)
+		waited, err = b.pass(e, s, pieces, send)
+		e.slow = carriage.IsSlow(int(pieces), waited)
+		b.close(e, s, err != nil)
 	}
-	defer func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if delete(b.errands, e.number); err != nil {
-			s.callOff(e.number)
-		}
-	}()
+	if who.Gateway && (err != nil || e.slow) {
+		b.Summon(e.lender)
+	}
+	return err
+}
+
+// pass also returns how long it has waited for the supplier.
+func (b *Board) pass(e *errand, s *stand, pieces uint32, send carriage.Take) (waited time.Duration, _ error) {
 	stalled := time.AfterFunc(patience, func() { e.end(b.unavailable("the document has stopped coming")) })
 	defer stalled.Stop()
 	gone := s.ctx.Done()
-	for range min(fetch.GetCount(), carriage.MostPieces) {
+	for range pieces {
+		since := time.Now()
 		select {
 		case supplied := <-e.pieces:
+			waited += time.Since(since)
 			if failure := supplied.GetFailure(); failure != "" {
-				return connect.Errorf(connect.CodeUnavailable, "%.300s", failure)
+				return waited, connect.Errorf(connect.CodeUnavailable, "%.300s", failure)
 			}
 			if err := send(supplied.GetPiece()); err != nil {
-				return err
+				return waited, err
 			}
 			spare.Put(supplied.GetPiece())
 			gone = nil // Its supply has a stream of its own.
 			stalled.Reset(patience)
 		case <-gone:
-			return b.unavailable("whoever had the errand has left")
+			return waited, b.unavailable("whoever had the errand has left")
 		case <-e.ctx.Done():
-			return context.Cause(e.ctx)
+			return waited, context.Cause(e.ctx)
 		}
 	}
-	return nil
+	return waited, nil
+}
+
+func (b *Board) close(e *errand, s *stand, failed bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if delete(b.errands, e.number); failed {
+		s.callOff(e.number)
+	}
+	if e.fetcher.Gateway && (failed || e.slow) {
+		b.faults.note(path{s.Key, e.lender})
+	}
 }
 
 func (b *Board) unavailable(why string) error {
 	return connect.Errorf(connect.CodeUnavailable, "at a node of %s, %s", b.Ledger, why)
 }
 
-// count needs the lock.
-func (b *Board) count(counts func(*errand) bool) (n int) {
-	for _, e := range b.errands {
-		if counts(e) {
-			n++
-		}
-	}
-	return n
-}
-
-func (b *Board) hasRoomFor(who Party) bool {
-	if b.count(func(e *errand) bool { return e.fetcher.Gateway == who.Gateway }) >= sideErrands {
-		return false
-	}
-	return who.Gateway || b.count(func(e *errand) bool { return e.fetcher.Key == who.Key }) < RelayErrands &&
-		b.count(func(e *errand) bool { return !e.fetcher.Gateway && e.fetcher.Owner == who.Owner }) < ownerErrands
-}
-
 func (b *Board) open(e *errand, fetch *carriagev1.FetchRequest) (*stand, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.hasRoomFor(e.fetcher) {
+	if !b.hasRoomFor(e) {
 		return nil, b.unavailable("too many documents are on their way")
 	}
-	s := b.choose(e.fetcher, fetch)
+	s := b.choose(e, fetch.GetChoice())
 	switch {
 	case s == nil && e.fetcher.Gateway:
 		return nil, b.unavailable("no relay that carries documents is free")
@@ -193,28 +200,6 @@ func (b *Board) open(e *errand, fetch *carriagev1.FetchRequest) (*stand, error) 
 	}
 	b.errands[e.number] = e
 	return s, nil
-}
-
-// choose gives half of all choices to the two members' own relays, since no other may reach a member that takes no
-// inbound connections.
-func (b *Board) choose(fetcher Party, fetch *carriagev1.FetchRequest) *stand {
-	var all, members []*stand
-	for _, s := range b.stands {
-		if s.Gateway == fetcher.Gateway ||
-			!s.Gateway && b.count(func(e *errand) bool { return e.supplier.Key == s.Key }) >= RelayErrands {
-			continue
-		}
-		if all = append(all, s); s.Owner == fetch.GetLender() || s.Owner == b.Ledger {
-			members = append(members, s)
-		}
-	}
-	if len(members) > 0 && carriage.Pick("members", fetch.GetChoice(), 2) == 0 {
-		all = members
-	}
-	if len(all) == 0 {
-		return nil
-	}
-	return all[carriage.Pick(b.Ledger, fetch.GetChoice(), len(all))]
 }
 
 // Supply takes the pieces of an errand that the party was given. A fetch that has had all it wants ends it.

@@ -10,7 +10,7 @@ import (
 
 func TestAnErrandIsCalledOffWhenItsFetchGivesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var board Board
+		board := Board{Summon: func(string) {}}
 		heard := make(chan *carriagev1.StandResponse, 4)
 		go func() {
 			_ = board.Stand(t.Context(), Party{}, func(call *carriagev1.StandResponse) error {

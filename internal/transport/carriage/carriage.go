@@ -40,6 +40,17 @@ func Pick(hop string, choice uint32, n int) int {
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(n))
 }
 
+// IsProbe reports whether a fetch is for a manifest alone. That is small, so it takes no place from other lenders'
+// fetches while it waits for one that hangs.
+func IsProbe(fetch *carriagev1.FetchRequest) bool {
+	return fetch.GetFirst() == document.ManifestPiece && fetch.GetCount() == 1
+}
+
+// IsSlow reports whether so many pieces have been waited for too long to keep to their path.
+func IsSlow(pieces int, waited time.Duration) bool {
+	return waited > time.Second+time.Duration(pieces)*100*time.Millisecond
+}
+
 // Links has a process's connections for pieces. It is safe for concurrent use.
 type Links struct {
 	key   ed25519.PrivateKey
