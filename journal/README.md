@@ -262,6 +262,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
+- [documents-paths](documents-paths.md): how a document finds a sound relay, and why a peer that hangs holds no place.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
 - [store-of-documents](store-of-documents.md): whose a store is, how parts are destroyed with no ledger and no clock, and why folders kept their names.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.

@@ -92,13 +92,16 @@ func (w *world) trickle(relay string, every time.Duration) (pieces *atomic.Int64
 			})
 		})
 	}
-	running.Go(func() {
-		for wake.Sleep(ctx, 100*time.Millisecond) {
-			_ = links.Use(fetcher, func(s carriage.Service) error {
-				return carriage.Stand(ctx, s, run, links.EndSupply(fetcher))
-			})
-		}
-	})
+	// With several streams it is the likeliest choice.
+	for range 4 {
+		running.Go(func() {
+			for wake.Sleep(ctx, 100*time.Millisecond) {
+				_ = links.Use(fetcher, func(s carriage.Service) error {
+					return carriage.Stand(ctx, s, run, links.EndSupply(fetcher))
+				})
+			}
+		})
+	}
 	return pieces
 }
 
@@ -113,10 +116,10 @@ func TestARelayThatTricklesADocumentIsReplaced(t *testing.T) {
 	w.Must(err)
 	w.Eventually("trace k", "which is on its way")
 	w.Stop(onDuty...)
-	pieces := w.trickle(reserves[0], 700*time.Millisecond)
+	pieces := w.trickle(reserves[0], 500*time.Millisecond)
 	w.Start("customs.gateway0")
 	w.Until("the faulty relay has the document", func() bool { return pieces.Load() >= 3 })
-	w.Start(onDuty...)
+	w.Start(onDuty[0])
 	before := pieces.Load()
 	if w.expectEnd(call, 0, ""); pieces.Load()-before > (parts-before)/2 {
 		t.Errorf("the faulty relay kept %d of the last %d parts", pieces.Load()-before, parts-before)

@@ -415,6 +415,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
+- [many-hung-members-stop-others-documents](many-hung-members-stop-others-documents.md): Several members that hung still stopped documents between others.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -636,6 +637,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
 - [relay-shuns-the-only-node-in-reach](relay-shuns-the-only-node-in-reach.md): A relay shunned the only node in reach.
 - [relay-talks-peer-back-to-retired-key](relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
+- [relay-that-trickles-a-document-is-kept](relay-that-trickles-a-document-is-kept.md): A relay that trickled a document was never replaced.
+- [relays-are-never-summoned-for-a-document](relays-are-never-summoned-for-a-document.md): Sound relays were never summoned for a document.
 - [relays-shun-sound-adapters](relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
