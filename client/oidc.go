@@ -13,6 +13,7 @@ import (
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
 
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/issuers"
 )
 
@@ -44,12 +45,18 @@ func (o OIDC) TokenSource(ctx context.Context) (func(context.Context) (string, e
 	}
 	r := &renewer{OIDC: o, client: issuers.NewClient()}
 	_, err := r.get(ctx)
-	refusal, refused := errors.AsType[*oauth2.RetrieveError](err)
-	if errors.Is(err, issuers.ErrWrong) || refused && refusal.Response.StatusCode < http.StatusInternalServerError &&
-		refusal.Response.StatusCode != http.StatusTooManyRequests {
+	if errors.Is(err, issuers.ErrWrong) || errors.Is(err, failover.ErrLargeToken) || issuerRefuses(err) {
 		return nil, err
 	}
 	return r.get, nil
+}
+
+// issuerRefuses takes only the statuses by which OAuth refuses a client. Any other may be a router's.
+func issuerRefuses(err error) bool {
+	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
+	return answered && (refusal.Response.StatusCode == http.StatusBadRequest ||
+		refusal.Response.StatusCode == http.StatusUnauthorized ||
+		refusal.Response.StatusCode == http.StatusForbidden && refusal.ErrorCode != "")
 }
 
 type renewer struct {
@@ -122,5 +129,9 @@ func (r *renewer) ask(ctx context.Context) (*oauth2.Token, error) {
 	if r.Audience != "" {
 		config.EndpointParams = url.Values{"audience": {r.Audience}}
 	}
-	return config.Token(ctx)
+	token, err := config.Token(ctx)
+	if err == nil {
+		_, err = failover.CleanToken(token.AccessToken)
+	}
+	return token, err
 }

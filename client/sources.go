@@ -12,7 +12,7 @@ import (
 )
 
 // TokenFile returns a TokenSource that reads a file for each request, so another program can renew it. Other users must
-// not be able to read the file.
+// not be able to read the file. While it cannot be read, the last token stands until a gateway refuses that.
 func TokenFile(path string) (func(context.Context) (string, error), error) {
 	read, err := rereading(path, func() (string, error) {
 		token, err := identity.LoadToken(path)
@@ -27,34 +27,48 @@ func TokenFile(path string) (func(context.Context) (string, error), error) {
 	if err != nil {
 		return nil, err
 	}
-	return func(context.Context) (string, error) { return read(), nil }, nil
+	var refused atomic.Value
+	return func(ctx context.Context) (string, error) {
+		if token := ctx.Value(refusedKey{}); token != nil {
+			refused.Store(token)
+		}
+		token, err := read()
+		if err != nil && refused.Load() == any(token) {
+			return "", err
+		}
+		return token, nil
+	}, nil
 }
 
 // CertificateFiles returns a Config's Certificate, which reads a chain and its key as PEM for each connection.
 func CertificateFiles(chain, key string) (func(*tls.CertificateRequestInfo) (*tls.Certificate, error), error) {
-	read, err := rereading(key, func() (tls.Certificate, error) { return tls.LoadX509KeyPair(chain, key) })
+	read, err := rereading(key, func() (tls.Certificate, error) { return identity.LoadCertificate(chain, key) })
 	if err != nil {
-		return nil, fmt.Errorf("certificate %s with key %s: %w", chain, key, err)
+		return nil, err
 	}
-	return func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(read()), nil }, nil
+	return func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificate, _ := read() // The two files are not replaced in one step.
+		return &certificate, nil
+	}, nil
 }
 
-// rereading gives the last good value while a file is being replaced. A pipe is read only once.
-func rereading[Value any](path string, load func() (Value, error)) (func() Value, error) {
+// rereading gives the last good value beside the error of a file that cannot be read. A pipe is read only once.
+func rereading[Value any](path string, load func() (Value, error)) (func() (Value, error), error) {
 	first, err := load()
 	if err != nil {
 		return nil, err
 	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return func() Value { return first }, nil
+		return func() (Value, error) { return first, nil }, nil
 	}
 	var last atomic.Pointer[Value]
 	last.Store(&first)
-	return func() Value {
-		if value, err := load(); err == nil {
-			last.Store(&value)
-			return value
+	return func() (Value, error) {
+		value, err := load()
+		if err != nil {
+			return *last.Load(), err
 		}
-		return *last.Load()
+		last.Store(&value)
+		return value, nil
 	}, nil
 }

@@ -37,13 +37,13 @@ func main() {
 	serve := &cobra.Command{Use: "serve", Short: "Serve the keys on a socket", Args: cobra.NoArgs, RunE: s.serve}
 	file := &cobra.Command{
 		Use: "file admin|validator KEY", Short: "Print the file by which ferry knows a key that the token has already",
-		Args: cobra.ExactArgs(2), RunE: s.file,
+		Args: cobra.ExactArgs(2), RunE: patiently(s.file),
 	}
 	root.AddCommand(serve, file,
-		&cobra.Command{Use: "keys", Short: "List the token's keys", Args: cobra.NoArgs, RunE: s.keys},
+		&cobra.Command{Use: "keys", Short: "List the token's keys", Args: cobra.NoArgs, RunE: patiently(s.keys)},
 		&cobra.Command{
 			Use: "adopt KEY", Short: "Take a validator's key from a signer that has stopped for good",
-			Args: cobra.ExactArgs(1), RunE: s.adopt,
+			Args: cobra.ExactArgs(1), RunE: patiently(s.adopt),
 		})
 	for _, cmd := range root.Commands() {
 		require(cmd, &s.Module, "module", "the `file` of the PKCS#11 library")
@@ -56,6 +56,12 @@ func main() {
 	defer stop()
 	if root.ExecuteContext(ctx) != nil {
 		os.Exit(1)
+	}
+}
+
+func patiently(run func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return signing.Patiently(cmd.Context(), func() error { return run(cmd, args) })
 	}
 }
 
@@ -80,8 +86,8 @@ func (s *settings) serve(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return fmt.Errorf("--state: %w", err)
 	}
-	token, err := s.open()
-	if err != nil {
+	var token *hsm.Token
+	if err := signing.Patiently(cmd.Context(), func() (err error) { token, err = s.open(); return err }); err != nil {
 		return err
 	}
 	listener, err := signing.Listen(s.socket)

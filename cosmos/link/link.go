@@ -49,7 +49,7 @@ func Dial(rpcAddress, grpcAddress string) (*Node, error) {
 	// The library's wait between attempts grows to two minutes, which a restarted node should not cost.
 	retry := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}
 	connection, err := grpc.NewClient(grpcAddress,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}),
 		// A request that times out leaves its connection in use, even if that has gone dead.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),

@@ -3,6 +3,8 @@ package link_test
 import (
 	"context"
 	"net"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,5 +71,38 @@ func TestAConnectionThatHasGoneDeadIsReplaced(t *testing.T) {
 			}
 		}
 		listener.forgotten.Add(1)
+	}
+}
+
+// TestMain names a proxy that answers nothing. Go reads that variable once, and never uses it for loopback.
+func TestMain(m *testing.M) {
+	proxy, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
+	if err != nil || os.Setenv("HTTPS_PROXY", "http://"+proxy.Addr().String()) != nil {
+		panic(err)
+	}
+	defer proxy.Close()
+	m.Run()
+}
+
+func TestTheProxyOfBucketsDoesNotTakeALinkToAChain(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	// This reaches the listener too, and is not taken for loopback.
+	address := strings.Replace(listener.Addr().String(), "127.0.0.1", "0.0.0.0", 1)
+	node, err := link.Dial(address, address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = node.Module.Status(ctx, &modulev1.StatusRequest{}, grpc.WaitForReady(true))
+	if status.Code(err) != codes.Unimplemented {
+		t.Errorf("the node's answer has not come: %v", err)
 	}
 }

@@ -140,6 +140,15 @@ func TestAWrongSignatureGoesNoFurther(t *testing.T) {
 	}
 }
 
+func TestAModuleThatHangsAtTheStartEndsItsSigner(t *testing.T) {
+	usual := hungAfter
+	hungAfter = 1
+	defer func() { hungAfter = usual }()
+	if err := Patiently(t.Context(), func() error { select {} }); !errors.Is(err, ErrHung) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestATokenThatHangsEndsItsSigner(t *testing.T) {
 	usual := hungAfter
 	hungAfter = 1

@@ -31,8 +31,23 @@ type Token interface {
 // hungAfter is when a request to the token ends the process, since nothing else can end a call into its module.
 var hungAfter = 3 * signer.Patience
 
-// ErrHung ends Serve.
+// ErrHung ends Serve and Patiently.
 var ErrHung = errors.New("the token's module has hung")
+
+// Patiently runs work that calls into a token's module. It leaves that running if ctx ends or the module hangs, and the
+// process must then end.
+func Patiently(ctx context.Context, work func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- work() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(hungAfter):
+		return ErrHung
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
 
 type server struct {
 	token Token

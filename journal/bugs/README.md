@@ -113,7 +113,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
 - [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
+- [certificate-with-a-bom-is-refused](certificate-with-a-bom-is-refused.md): PEM files as PowerShell saves them had "no PEM data".
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
+- [chart-makes-names-that-are-too-long](chart-makes-names-that-are-too-long.md): Long hosts gave Services of over 63 characters.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
 - [claim-in-capitals-is-the-subject](claim-in-capitals-is-the-subject.md): A claim named `Sub` passed for the subject.
 - [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
@@ -195,6 +197,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [doctor-blames-a-worker-after-a-large-call](doctor-blames-a-worker-after-a-large-call.md): `doctor` blamed a sound worker after a large call.
 - [doctor-forgets-a-dead-worker](doctor-forgets-a-dead-worker.md): `doctor` forgot a dead worker between its calls.
 - [doctor-hides-legs-of-a-gone-source](doctor-hides-legs-of-a-gone-source.md): `doctor` hid the legs of a source that was gone.
+- [doctor-misleads-about-stores](doctor-misleads-about-stores.md): It advised a field that does not exist, and listed a hung bucket after the halt that it caused.
 - [doctor-misses-a-dead-worker](doctor-misses-a-dead-worker.md): `doctor` missed a dead worker whose calls all expired.
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
 - [doctor-misses-a-stuck-long-call-on-a-busy-pair](doctor-misses-a-stuck-long-call-on-a-busy-pair.md): `doctor` missed a stuck long call on a busy pair.
@@ -303,6 +306,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hole-fails-later-listings](hole-fails-later-listings.md): A hole failed listings that began long after it.
 - [hole-replaces-a-sound-block](hole-replaces-a-sound-block.md): A hole took the place of a sound block.
 - [honest-newcomer-is-frozen-by-stale-terms](honest-newcomer-is-frozen-by-stale-terms.md): An edit of `terms` had an honest newcomer frozen.
+- [https-proxy-takes-an-adapters-link](https-proxy-takes-an-adapters-link.md): An adapter sent its gRPC link to the buckets' proxy.
 - [hung-archive-blocks-start](hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
@@ -342,8 +346,10 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
+- [keys-that-share-an-id-hide-each-other](keys-that-share-an-id-hide-each-other.md): A second key with no `--id` made the signer deny the first.
 - [kill-ends-a-rest-and-halts-the-ledger](kill-ends-a-rest-and-halts-the-ledger.md): Killing a node ended a rest, and halted its ledger for two minutes.
 - [killed-peer-forgets-later-blocks](killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [kit-leaves-out-an-added-relay](kit-leaves-out-an-added-relay.md): `ferry kit` passed over the key of a relay that the machine's records lacked.
 - [lagging-gateway-hides-an-erasure](lagging-gateway-hides-an-erasure.md): A gateway that was behind could hide an erasure from the Go client.
 - [lagging-gateway-keeps-its-streams](lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
 - [lagging-gateway-obeys-a-revoked-token](lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
@@ -358,6 +364,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
 - [large-settlement-cannot-be-repeated](large-settlement-cannot-be-repeated.md): A settlement of 3,900 committed deals or more could not be repeated.
+- [large-token-passes-for-a-dead-gateway](large-token-passes-for-a-dead-gateway.md): A token of 22 KB made the command say that no gateway answers.
 - [largest-block-halts-the-ledger-for-good](largest-block-halts-the-ledger-for-good.md): One padded block halted a ledger for good.
 - [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
 - [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
@@ -750,6 +757,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-in-an-outage-hides-later-blocks](rotation-in-an-outage-hides-later-blocks.md): A rotation during an archive's outage hid the later blocks.
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [routers-404-keeps-a-gateway-down](routers-404-keeps-a-gateway-down.md): A gateway would not start while its issuer's router answered 404.
 - [row-and-survey-wait-for-each-other](row-and-survey-wait-for-each-other.md): A trigger's row and the survey waited for each other.
 - [row-behind-a-doubt-never-gets-its-outcome](row-behind-a-doubt-never-gets-its-outcome.md): A row behind a doubt never got the outcome of its call.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
@@ -807,6 +815,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
+- [signer-hangs-at-its-start](signer-hangs-at-its-start.md): A signer whose module hung in its login ignored signals for good.
 - [signers-clock-ends-a-deadline](signers-clock-ends-a-deadline.md): One wrong clock let a settlement refund a call that was then executed.
 - [signing-again-drops-committed-deals](signing-again-drops-committed-deals.md): Signing a settlement again dropped its committed deals.
 - [silent-caller-delays-each-first-block](silent-caller-delays-each-first-block.md): A silent caller delayed the first block after each lull.
@@ -934,6 +943,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unread-streams-keep-old-pushes](unread-streams-keep-old-pushes.md): Relays' unread streams could keep old pushes for good.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
+- [unreadable-token-file-is-passed-over](unreadable-token-file-is-passed-over.md): A renewed token file with the mode 644 left a program on its expired token.
 - [unreleased-loan-bars-later-erasures](unreleased-loan-bars-later-erasures.md): One loan that was never released made every later result bar erasure for seven days.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
 - [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.

@@ -3,7 +3,6 @@ package front
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -11,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 // certificateAge is how long a certificate is served before its files are read again.
@@ -34,9 +35,9 @@ type ordinaryCertificate struct {
 
 func (c *ordinaryCertificate) load() error {
 	c.read = time.Now()
-	loaded, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
+	loaded, err := identity.LoadCertificate(c.certificateFile, c.keyFile)
 	if err != nil {
-		return fmt.Errorf("certificate %s with key %s: %w", c.certificateFile, c.keyFile, err)
+		return err
 	}
 	if former := c.current.Load(); former == nil || !former.Leaf.Equal(loaded.Leaf) {
 		if names := c.withheld(loaded.Leaf); len(names) > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/logintest"
 	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // withIssuer starts a network in which the subject payroll has a token on each ledger.
@@ -206,7 +208,6 @@ func TestAWrongSettingIsNamedBeforeAGatewayStarts(t *testing.T) {
 		gateway + "--oidc-issuer " + issuer.URL:                             "--oidc-audience",
 		gateway + "--oidc-issuer http://127.0.0.1:1" + audience:             "an issuer is an https URL",
 		gateway + "--oidc-issuer " + issuer.URL + "/" + audience:            "it calls itself",
-		gateway + "--oidc-issuer " + issuer.URL + "/realm" + audience:       "404",
 		gateway + "--oidc-issuer " + stranger.URL + audience:                "SSL_CERT_FILE",
 		gateway + "--client-authority " + write(t, "pem", "nothing"):        "--client-authority",
 		"call port/echo customs/echo --authority /none":                     "--authority",
@@ -251,4 +252,28 @@ func TestThePostgresConnectorWaitsForItsTokenFileToBeRenewed(t *testing.T) {
 		})
 		n.Until("the token has expired", func() bool { return info(n, token) != nil })
 	}
+}
+
+func TestARouterWithNoRouteToTheIssuerKeepsNoGatewayDown(t *testing.T) {
+	t.Parallel()
+	absent := logintest.NewIssuer(t).Trust().URL + "/realm"
+	n := start(t, "--oidc-issuer", absent, "--oidc-audience", logintest.Audience)
+	n.Expect("call port/echo bank/echo --key k", 0, "executed")
+	secret := func(context.Context) (string, error) { return logintest.Secret, nil }
+	source, err := client.OIDC{Issuer: absent, ClientID: "payroll", Secret: secret}.TokenSource(n.Ctx)
+	n.Must(err)
+	if _, err := source(n.Ctx); err == nil || !strings.Contains(err.Error(), "404") {
+		t.Errorf("an app is told %v", err)
+	}
+}
+
+func TestATokenUpToTheLimitIsTakenAndALargerOneIsNamed(t *testing.T) {
+	n, issuer := withIssuer(t)
+	withGroups := func(bytes int) string {
+		return issuer.Sign(fmt.Sprintf(`{"iss":%q,"sub":"payroll","aud":%q,"exp":%d,"groups":%q}`,
+			issuer.URL, logintest.Audience, time.Now().Add(time.Hour).Unix(), strings.Repeat("g", bytes)))
+	}
+	most := (rpc.MaxTokenBytes-len(withGroups(0)))*3/4 - 2
+	n.Expect("call port/echo bank/echo --key k --token-file "+write(t, "token", withGroups(most)), 0, "executed")
+	n.Expect("call port/echo bank/echo --token-file "+write(t, "token", withGroups(most+10)), 1, "too large")
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -158,17 +159,20 @@ func TestAStreamEndsForGoodWithItsTokenA21(t *testing.T) {
 }
 
 func TestATokenFileThatCannotBeReadAgainIsNamedN4(t *testing.T) {
-	file := write(t, "token", "old")
+	n, issuer := withIssuer(t)
+	file := write(t, "token", issuer.Token("payroll"))
 	source, err := client.TokenFile(file)
-	if err == nil {
-		err = os.Chmod(write(t, file, "new"), 0o644)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	var wrong error
-	if token, err := source(t.Context()); token == "old" && err == nil {
-		wrong = errors.New("the old token is still given, with no error")
-	}
-	openbug.Shows(t, "A renewed token file that other users may read is passed over in silence", wrong)
+	n.Must(err)
+	c := open(n, "port", client.Config{TokenSource: source})
+	n.Must(os.Chmod(write(t, file, "unread"), 0o644))
+	_, err = c.Info(n.Ctx)
+	n.Must(err)
+
+	n.OK("admin", "token", "remove", "port", "pay")
+	n.Until("the file is named", func() bool {
+		ctx, cancel := context.WithTimeout(n.Ctx, time.Second)
+		defer cancel()
+		_, err := c.Info(ctx)
+		return err != nil && strings.Contains(err.Error(), file)
+	})
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -83,7 +82,7 @@ func (c *credentials) findGateways(cfg *client.Config, ledger *netfile.Ledger) (
 	if c.authority != "" {
 		cfg.Authorities, err = identity.LoadAuthorities(c.authority)
 	} else if c.gateways != nil {
-		cfg.Authorities, err = x509.SystemCertPool()
+		cfg.Authorities, err = identity.SystemAuthorities()
 	}
 	if err != nil {
 		return fmt.Errorf("--authority: %w", err)

@@ -69,7 +69,7 @@ Unpack it with tar in an empty network directory. With its bucket, a member's ki
 
 // gather takes the named processes' keys, or with no names every key that is here.
 func (a *app) gather(network *netfile.Network, names []string) (kit.Kit, *gathered, error) {
-	layout, all := a.layout(), network.Processes()
+	layout, all := a.layout(), a.withNotedRelays(network)
 	for _, name := range names {
 		if !slices.ContainsFunc(all, func(p netfile.Process) bool { return p.Name == name }) {
 			return nil, nil, hint.Next(fmt.Errorf("the network file has no process %q", name),
@@ -81,7 +81,9 @@ func (a *app) gather(network *netfile.Network, names []string) (kit.Kit, *gather
 	if err == nil && len(names) == 0 {
 		var secrets []string
 		secrets, err = files.AddPeople(layout)
-		result.Secrets = append(result.Secrets, secrets...)
+		unlisted, unread := files.AddUnlisted(layout, all)
+		result.Secrets, result.Processes = append(result.Secrets, secrets...), append(result.Processes, unlisted...)
+		err = errors.Join(err, unread)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -106,6 +108,25 @@ func (a *app) gather(network *netfile.Network, names []string) (kit.Kit, *gather
 		}
 	}
 	return files, result, nil
+}
+
+// withNotedRelays lists the network's processes. A machine with only relays has later records only in their notes,
+// which count here for a relay whose key is on this machine.
+func (a *app) withNotedRelays(network *netfile.Network) []netfile.Process {
+	all := network.Processes()
+	for _, noted := range network.With(netfile.Noted(a.layout().File)...).Processes() {
+		if noted.Role != netfile.RoleRelay {
+			continue
+		} else if _, err := identity.LoadKeyFor(a.layout().ProcessKey(noted.Name), noted.Key); err != nil {
+			continue
+		}
+		if at := slices.IndexFunc(all, func(p netfile.Process) bool { return p.Name == noted.Name }); at < 0 {
+			all = append(all, noted)
+		} else if all[at].Role == netfile.RoleRelay {
+			all[at] = noted
+		}
+	}
+	return all
 }
 
 // memberOf goes by the name for a relay, which has no ledger.

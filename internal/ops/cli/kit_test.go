@@ -94,3 +94,16 @@ func TestAKitSaysWhichOfItsKeysAreInAnHSM(t *testing.T) {
 	o.Expect("kit "+filepath.Join(kits, "outside.tar"), 0,
 		"only the public half of these keys, so back up their HSM too: keys/ledgers/port/admin.key "+validator+" Keep")
 }
+
+func TestAKitHasTheKeyOfAProcessThatThisMachinesRecordsLack(t *testing.T) {
+	t.Parallel()
+	o, kit := testnet.New(t), filepath.Join(t.TempDir(), "kit.tar")
+	o.OK("init")
+	o.Must(os.RemoveAll(o.Layout.Keys))
+	o.Must(identity.WriteSecret(o.Layout.ProcessKey("port.relay-7"), []byte("its only copy")))
+	o.Expect("kit "+kit, 0, "the keys of port.relay-7")
+	got, err := exec.CommandContext(t.Context(), "tar", "-xOf", kit, "keys/processes/port.relay-7/identity.key").Output()
+	if err != nil || string(got) != "its only copy" {
+		t.Errorf("the kit has %q: %v", got, err)
+	}
+}

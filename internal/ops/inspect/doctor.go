@@ -135,10 +135,17 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 		v.unchecked(&s.Routes[i])
 	}
 	d.waits = v.waiting
-	slices.SortStableFunc(v.Findings, func(a, b Finding) int {
-		return cmp.Compare(slices.Index(kindOrder, a.Kind), slices.Index(kindOrder, b.Kind))
-	})
+	slices.SortStableFunc(v.Findings, func(a, b Finding) int { return cmp.Compare(v.rank(a), v.rank(b)) })
 	return v.Diagnosis
+}
+
+// rank goes by kindOrder, but a ledger that has stopped with all its nodes up is likely waiting for its archive.
+func (v *visit) rank(f Finding) int {
+	if f.Kind == FewCopies && v.Stopped[f.From] == HaltedLedger && !slices.ContainsFunc(v.Findings,
+		func(other Finding) bool { return other.Kind == ProcessDown && other.From == f.From }) {
+		return -1
+	}
+	return slices.Index(kindOrder, f.Kind)
 }
 
 // watch notes that work waits, and how far it has come.

@@ -32,7 +32,7 @@ var rollbackAdvice = map[string]string{
 var documentAdvice = map[string]string{
 	"no_attachments":  "send them without attachments, or have the contract of CALLEE set ReadsAttachments",
 	"has_attachments": "have the worker of CALLEE run, and say that it reads attachments",
-	"no_store":        "have whoever runs CALLEE set `documents` in the network file",
+	"no_store":        "have whoever runs CALLEE start its gateways with --documents",
 	"over_quota":      "have the admin of CALLEE erase some of PEER's documents, or run `ferry admin document-quota`",
 	"document_erased": "upload the document again, since a member takes back none that it has erased",
 }

@@ -67,6 +67,20 @@ func (k Kit) AddProcess(layout netfile.Layout, p netfile.Process) error {
 	}
 }
 
+// AddUnlisted adds the keys of the processes that are here and not among those listed, and returns their names. A
+// machine may have a process before its records say so.
+func (k Kit) AddUnlisted(layout netfile.Layout, listed []netfile.Process) (names []string, _ error) {
+	all := Kit{}
+	err := all.add(layout.ProcessKeys(""), usual.ProcessKeys(""), "*/*.key", "*/validators/*.key")
+	for _, path := range slices.Sorted(maps.Keys(all)) {
+		name, _, _ := strings.Cut(filepath.ToSlash(path[len(usual.ProcessKeys(""))+1:]), "/")
+		if !slices.ContainsFunc(listed, func(p netfile.Process) bool { return p.Name == name }) {
+			k[path], names = all[path], append(names, name)
+		}
+	}
+	return slices.Compact(names), err
+}
+
 // AddPeople adds the admins' keys, the record keys and the apps' tokens, and returns their paths.
 func (k Kit) AddPeople(layout netfile.Layout) ([]string, error) {
 	people := Kit{}

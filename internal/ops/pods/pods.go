@@ -49,15 +49,28 @@ type Address struct {
 
 var notInALabel = regexp.MustCompile(`[^a-z0-9]+`)
 
-func label(name string) string { return notInALabel.ReplaceAllString(strings.ToLower(name), "-") }
+// Kubernetes refuses a Service with a longer name, and gives a StatefulSet with one no pod.
+const longestService, longestObject = 63, 52
+
+// label ends a name that is too long with its hash, which keeps it apart from others that begin alike.
+func label(name string, longest int) string {
+	plain := notInALabel.ReplaceAllString(strings.ToLower(name), "-")
+	if len(plain) <= longest {
+		return plain
+	}
+	hash := fmt.Sprintf("-%.5x", sha256.Sum256([]byte(plain)))
+	return plain[:longest-len(hash)] + hash
+}
+
+func objectOf(p netfile.Process) string { return label(p.Name, longestObject) }
 
 // serviceOf keeps the first part of a cluster's own name, which then needs no other name server.
 func serviceOf(host string) string {
 	parts := strings.Split(host, ".")
 	if len(parts) == 1 && net.ParseIP(host) == nil || len(parts) > 2 && parts[2] == "svc" {
-		return label(parts[0])
+		return label(parts[0], longestService)
 	}
-	return label("at-" + host)
+	return label("at-"+host, longestService)
 }
 
 func addressOf(address string, inner bool) Address {
@@ -92,7 +105,7 @@ func Describe(layout netfile.Layout, processes []netfile.Process) (values Values
 		if p.Role == netfile.RoleLedger && p.Ledger.Engine != netfile.Comet {
 			return values, fmt.Errorf("the chart runs only CometBFT's nodes, and %s is none", p.Name)
 		}
-		described := Process{Name: p.Name, Role: p.Role, Object: label(p.Name), Listens: portsOf(p)}
+		described := Process{Name: p.Name, Role: p.Role, Object: objectOf(p), Listens: portsOf(p)}
 		for _, port := range described.Listens {
 			for _, address := range port.Addresses {
 				if inner, seen := isInner[address.Service]; seen && inner != address.Inner {

@@ -76,6 +76,18 @@ func TestAServiceKeepsOnlyAClustersOwnName(t *testing.T) {
 	}
 }
 
+func TestLongNamesFitKubernetesAndStayApart(t *testing.T) {
+	zone, ledger := strings.Repeat("production.", 6), strings.Repeat("harbour-", 6)
+	a, b := serviceOf(zone+"a.example"), serviceOf(zone+"b.example")
+	if len(a) > 63 || a == b {
+		t.Errorf("two hosts have the Services %s and %s", a, b)
+	}
+	a, b = objectOf(netfile.Process{Name: ledger + "a.node0"}), objectOf(netfile.Process{Name: ledger + "a.node1"})
+	if len(a) > 52 || a == b {
+		t.Errorf("two nodes have the StatefulSets %s and %s", a, b)
+	}
+}
+
 func TestAPodHasInnerAddressesOnlyWhileTheAdminHas(t *testing.T) {
 	admin, pod := netfile.In(t.TempDir()), netfile.In(t.TempDir())
 	write(t, admin.File, "")

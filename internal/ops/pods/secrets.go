@@ -35,9 +35,9 @@ func Secrets(layout netfile.Layout, processes []netfile.Process) (List, error) {
 			return List{}, fmt.Errorf("%s has run on this machine, and a pod would lack its record of what it has "+
 				"signed: add a new node for the pod, and give that its seat", p.Name)
 		}
-		err := add(label(p.Name), layout.ProcessKeys(p.Name))
+		err := add(objectOf(p), layout.ProcessKeys(p.Name))
 		if p.Role == netfile.RoleLedger {
-			err = errors.Join(err, add(label(p.Name)+"-validators", layout.SigningKeys(p.Ledger, p.Index)))
+			err = errors.Join(err, add(objectOf(p)+"-validators", layout.SigningKeys(p.Ledger, p.Index)))
 		}
 		if err != nil {
 			return List{}, err

@@ -68,28 +68,70 @@ func (t *Token) publicOf(object pkcs11.ObjectHandle) (key identity.PublicKey, _ 
 
 // scan finds every pair, whoever made it.
 func (t *Token) scan() error {
-	publics, err := t.find(pkcs11.CKO_PUBLIC_KEY)
 	clear(t.pairs)
+	publics, err := t.find(pkcs11.CKO_PUBLIC_KEY)
+	byID := map[string]map[identity.PublicKey]pkcs11.ObjectHandle{}
 	for _, public := range publics {
 		key, errKey := t.publicOf(public)
 		id, errID := t.read(public, pkcs11.CKA_ID)
-		privates, errFind := t.find(pkcs11.CKO_PRIVATE_KEY, attribute(pkcs11.CKA_ID, id))
-		if err = errors.Join(err, errKey, errID, errFind); err == nil && len(privates) == 1 && !key.IsZero() {
-			t.pairs[key] = pair{public, privates[0]}
+		if byID[string(id)] == nil {
+			byID[string(id)] = map[identity.PublicKey]pkcs11.ObjectHandle{}
+		}
+		byID[string(id)][key], err = public, errors.Join(err, errKey, errID)
+	}
+	if err != nil {
+		return err
+	}
+	for id, publics := range byID {
+		err = errors.Join(err, t.match([]byte(id), publics))
+	}
+	return err
+}
+
+// probe is signed to tell apart keys with one CKA_ID. It is no message of Ferry's.
+var probe = []byte("ferry-signer asks which public key is this key's")
+
+// match pairs the public objects of one CKA_ID with its private ones. Tools leave that empty unless they are given one.
+func (t *Token) match(id []byte, publics map[identity.PublicKey]pkcs11.ObjectHandle) error {
+	privates, err := t.find(pkcs11.CKO_PRIVATE_KEY, attribute(pkcs11.CKA_ID, id))
+	if err != nil {
+		return err
+	}
+	alone := len(publics) == 1 && len(privates) == 1
+	for _, private := range privates {
+		var signature []byte
+		var unsigned error
+		if !alone {
+			signature, unsigned = t.sign(private, probe)
+		}
+		if unsigned != nil {
+			err = fmt.Errorf("keys share the CKA_ID %q, and one cannot sign to show which it is: %w", id, unsigned)
+		}
+		for key, public := range publics {
+			if !key.IsZero() && (alone || ed25519.Verify(key[:], probe, signature)) {
+				t.pairs[key] = pair{public, private}
+			}
 		}
 	}
 	return err
 }
 
+func (t *Token) sign(private pkcs11.ObjectHandle, message []byte) ([]byte, error) {
+	if err := t.module.SignInit(t.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(edDSA, nil)}, private); err != nil {
+		return nil, err
+	}
+	return t.module.Sign(t.session, message)
+}
+
 func (t *Token) with(key identity.PublicKey, do func(pair) error) error {
-	return t.inSession(func() error {
+	return t.inSession(func() (unsure error) {
 		if _, known := t.pairs[key]; !known {
-			if err := t.scan(); err != nil {
-				return err
-			}
+			unsure = t.scan()
 		}
 		if found, known := t.pairs[key]; known {
 			return do(found)
+		} else if unsure != nil {
+			return unsure
 		}
 		return fmt.Errorf("%w: token %s lacks %s", signer.ErrUnknown, t.config.Label, key)
 	})
@@ -129,11 +171,8 @@ func (t *Token) Generate(label string) (key identity.PublicKey, _ error) {
 
 // Sign implements signing.Token.
 func (t *Token) Sign(key identity.PublicKey, message []byte) (signature []byte, err error) {
-	err = t.with(key, func(p pair) error {
-		err := t.module.SignInit(t.session, []*pkcs11.Mechanism{pkcs11.NewMechanism(edDSA, nil)}, p.private)
-		if err == nil {
-			signature, err = t.module.Sign(t.session, message)
-		}
+	err = t.with(key, func(p pair) (err error) {
+		signature, err = t.sign(p.private, message)
 		return err
 	})
 	return signature, err

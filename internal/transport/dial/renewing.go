@@ -2,11 +2,12 @@ package dial
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"net/http"
 	"os"
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/network/identity"
 )
 
 const (
@@ -49,14 +50,11 @@ func (r *renewing) pick() *http.Transport {
 		go r.current.CloseIdleConnections() // Those that are busy end by the model's IdleConnTimeout.
 	}
 	r.current, r.made, r.failed = r.model.Clone(), time.Now(), false
-	// The system's pool is read only once.
-	if added, err := os.ReadFile(os.Getenv("SSL_CERT_FILE")); err == nil {
-		if pool, err := x509.SystemCertPool(); err == nil && pool.AppendCertsFromPEM(added) {
-			if r.current.TLSClientConfig == nil {
-				r.current.TLSClientConfig = new(tls.Config)
-			}
-			r.current.TLSClientConfig.RootCAs = pool
+	if os.Getenv("SSL_CERT_FILE") != "" {
+		if r.current.TLSClientConfig == nil {
+			r.current.TLSClientConfig = new(tls.Config)
 		}
+		r.current.TLSClientConfig.RootCAs, _ = identity.SystemAuthorities() // With none, a handshake gives the error.
 	}
 	return r.current
 }

@@ -45,11 +45,17 @@ type Credentials struct {
 	Authorities *x509.CertPool
 }
 
+// ErrLargeToken is for one that a gateway would answer by closing the connection.
+var ErrLargeToken = errors.New("the token is too large")
+
 // CleanToken returns a token as it can be sent.
 func CleanToken(token string) (string, error) {
 	token = strings.TrimSpace(token)
 	if token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return "", errors.New("the token is empty, or is not one word of ASCII")
+	} else if len(token) > rpc.MaxTokenBytes {
+		return "", fmt.Errorf("%w: its size is %d bytes, and a gateway takes %d; have its issuer leave out claims "+
+			"such as groups, which give no rights here", ErrLargeToken, len(token), rpc.MaxTokenBytes)
 	}
 	return token, nil
 }

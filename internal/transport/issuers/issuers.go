@@ -73,11 +73,9 @@ func Get(ctx context.Context, client *http.Client, address string, document any)
 		return err
 	}
 	defer response.Body.Close()
-	switch status := response.StatusCode; {
-	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests:
+	// No status shows a wrong setting, since a router may give any for an issuer that is down.
+	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s answers %s", address, response.Status)
-	case status != http.StatusOK:
-		return fmt.Errorf("%w: %s answers %s", ErrWrong, address, response.Status)
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswerBytes)).Decode(document); err != nil {
 		return fmt.Errorf("%s gives no JSON of up to %d bytes: %w", address, maxAnswerBytes, err)

@@ -15,6 +15,9 @@ import (
 // DefaultMaxMessageBytes holds the largest delivery several times over.
 const DefaultMaxMessageBytes = 32 << 20
 
+// MaxTokenBytes bounds a bearer token, which a server must hold before it knows who asks.
+const MaxTokenBytes = 16 << 10
+
 // RulesHeader is on a gateway's health check from rules 5 on, and has the newest rules that the gateway knows.
 // Release 0.5.0's doctor takes a gateway without it for an outdated one.
 const RulesHeader = "Ferry-Rules"

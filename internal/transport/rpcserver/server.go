@@ -29,7 +29,7 @@ import (
 
 const (
 	maxStreams     = 4096
-	maxHeaderBytes = 16 << 10
+	maxHeaderBytes = rpc.MaxTokenBytes + 2<<10
 	idleTimeout    = 5 * time.Minute
 	shutdownGrace  = 500 * time.Millisecond
 	// maxConnections is lowered to half of the process's descriptors, which its store needs too.
