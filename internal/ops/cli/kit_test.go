@@ -102,7 +102,8 @@ func TestAKitHasTheKeyOfAProcessThatThisMachinesRecordsLack(t *testing.T) {
 	o.Must(os.RemoveAll(o.Layout.Keys))
 	o.Must(identity.WriteSecret(o.Layout.ProcessKey("port.relay-7"), []byte("its only copy")))
 	o.Expect("kit "+kit, 0, "the keys of port.relay-7")
-	got, err := exec.CommandContext(t.Context(), "tar", "-xOf", kit, "keys/processes/port.relay-7/identity.key").Output()
+	const path = "keys/processes/port.relay-7/identity.key"
+	got, err := exec.CommandContext(t.Context(), "tar", "-xOf", kit, path).Output()
 	if err != nil || string(got) != "its only copy" {
 		t.Errorf("the kit has %q: %v", got, err)
 	}

@@ -40,7 +40,8 @@ func TestKeysThatShareAnIDAreToldApart(t *testing.T) {
 	must(token.module.DestroyObject(token.session, private))
 	signs := func(key identity.PublicKey) {
 		t.Helper()
-		if signature, err := token.Sign(key, []byte("a")); err != nil || !ed25519.Verify(key[:], []byte("a"), signature) {
+		signature, err := token.Sign(key, []byte("a"))
+		if err != nil || !ed25519.Verify(key[:], []byte("a"), signature) {
 			t.Errorf("%s does not sign: %v", key, err)
 		}
 	}
