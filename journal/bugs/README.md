@@ -136,6 +136,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [compressed-upload-arrives-as-gzip](compressed-upload-arrives-as-gzip.md): A compressed upload arrived as gzip's bytes.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
 - [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.
+- [console-blames-the-wrong-step](console-blames-the-wrong-step.md): Slow workers and documents passed for slow relays, and terms were never shown.
 - [console-blames-the-wrong-step](console-blames-the-wrong-step.md): The console blamed a worker for an outage.
 - [console-freezes-on-a-quiet-route](console-freezes-on-a-quiet-route.md): The console froze on a quiet route.
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.

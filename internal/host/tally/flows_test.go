@@ -99,7 +99,7 @@ func TestALongTextIsCutBetweenCharacters(t *testing.T) {
 	text := []byte(strings.Repeat("货", 70))
 	refusal := event.Verdict{Place: place("port", "desk", 1), Reason: contract.Refused, Result: text}
 	add(counted, 0, &ledgerv1.Block{Verdicts: refusal.AppendTo(nil)})
-	equal(t, string(counted.Recent(start).Flows[0].Text), strings.Repeat("货", 66))
+	equal(t, string(counted.Recent(start).Flows[0].Text), strings.Repeat("货", 66)+"…")
 }
 
 func TestANodeThatCatchesUpCountsNoOldCallsAsNew(t *testing.T) {

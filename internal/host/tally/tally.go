@@ -213,7 +213,7 @@ func (f *flow) follow(c *call, text []byte) {
 	}
 }
 
-// shortened never cuts inside a character.
+// shortened marks its cut, which is never inside a character.
 func shortened(text []byte) []byte {
 	if len(text) <= textBytes {
 		return text
@@ -222,7 +222,7 @@ func shortened(text []byte) []byte {
 	for end > textBytes-utf8.UTFMax && !utf8.RuneStart(text[end]) {
 		end--
 	}
-	return text[:end]
+	return append(text[:end:end], "…"...)
 }
 
 func (p *pass) enterFlow(callee string, c *call) {

@@ -87,9 +87,9 @@ func callsOf(now *inspect.Snapshot, cells []cell) []calls {
 	return all
 }
 
-// missed is about the share of calls that were late or rolled back.
+// missed is the greater of the two shares that the page shows: of late calls, and of those rolled back.
 func missed(e inspect.Ended) float64 {
-	return float64(max(e.Late, e.RolledBack)) / float64(max(1, e.Calls))
+	return max(float64(e.Late)/float64(max(1, e.Timed)), float64(e.RolledBack)/float64(max(1, e.Calls)))
 }
 
 func minutesOf(recent *inspect.Recent) string {

@@ -170,7 +170,7 @@ func TestARefusalsTextStaysText(t *testing.T) {
 	const opening = "می\u200cخواهم\u3000"
 	send(o, 10, client.Call{To: "customs/desk", Payload: []byte(opening + strings.Repeat("货", 70))})
 	page := browse(o, serve(o))
-	page.shows("findings", "rolled-back calls", `货货"`)
+	page.shows("findings", "rolled-back calls", `货货…"`)
 	page.holds(fmt.Sprintf(`document.getElementById("findings").innerText.includes("%s货")`, opening))
 	page.run(`document.querySelector("#calls [data-name='port customs'] button").click()`)
 	page.shows("route", "货货货")
@@ -239,5 +239,21 @@ func TestTheOperatorSaysWhenACallIsLate(t *testing.T) {
 		page.shows("calls", "port → customs "+want[0])
 		page.run(`document.querySelector("#calls [data-name='port customs'] button").click()`)
 		page.shows("route", "late is over "+want[1])
+	}
+}
+
+func TestNoTableIsCutOffByLongNames(t *testing.T) {
+	const from, to = "harbour-authority-container-terminal", "federal-customs-and-border-service"
+	o := testnet.Running(t, "--ledgers", from+","+to)
+	o.Expect("admin service add "+to+"/desk worker --callers "+from+"/echo --stall-limit 10m", 0)
+	o.Expect("call "+from+"/echo "+to+"/echo", 0)
+	o.Expect("call "+from+"/echo "+to+"/desk --detach", 0)
+	page := browse(o, serve(o))
+	page.shows("held", to+"/desk")
+	page.shows("calls", from)
+	for _, width := range []int64{1366, 1280, 1101, 1010, 768, 375, 320} {
+		page.do(chromedp.EmulateViewport(width, 650))
+		page.awaits(`[document.documentElement, ...document.querySelectorAll(".scroll")].
+			every((box) => box.scrollWidth <= box.clientWidth)`)
 	}
 }

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,5 +76,27 @@ func TestDealsInDoubtAreShownOnTheRouteOfTheirLegs(t *testing.T) {
 		if f := inDoubt(&s.Routes[0]); f.From != want {
 			t.Errorf("with %d calls pending at port, the finding is of the route from %s", deferred, f.From)
 		}
+	}
+}
+
+func TestADealInDoubtAtBothEndsIsOneProblem(t *testing.T) {
+	v := &visit{}
+	v.pending(&Route{From: "customs", To: "port", Destination: &RouteDestination{InDoubt: 1}})
+	v.pending(&Route{From: "port", To: "customs", Destination: &RouteDestination{InDoubt: 1, Deferred: 1}})
+	if len(v.Findings) != 1 {
+		t.Errorf("found %v", v.Findings)
+	}
+}
+
+func TestADealsTraceNamesTheDocumentThatHoldsALeg(t *testing.T) {
+	pair := Pair{From: "bank/a", To: "port/b"}
+	trace := Trace{Call: Call{Pair: pair, Deal: &Deal{Legs: []Leg{{Pair: pair, Index: 1}}}}}
+	held := []farCall{{stage: farUndecided, end: &PairEnd{Pair: pair, Hold: HoldDocument, HoldDetail: "c0ffee"}}}
+	if trace.explainDeal(held); !strings.Contains(trace.WaitsFor, "document c0ffee") {
+		t.Errorf("it waits for %s", trace.WaitsFor)
+	}
+	trace.Call.Verdict = "rolled back"
+	if trace.explainDeal(held); trace.Steps[1] != (Step{Name: "vote", Ledger: "port", State: Unknown}) {
+		t.Errorf("a leg that never voted shows as %v", trace.Steps[1])
 	}
 }

@@ -262,7 +262,11 @@ func (v *visit) pending(r *Route) {
 			"find them with `ferry pending`, and have their contract complete them; mend or waive the handler"))
 	}
 	if r.Destination != nil && r.Destination.InDoubt > 0 {
-		v.add(inDoubt(r))
+		// Both ends of a route count a leg.
+		f := inDoubt(r)
+		if !slices.ContainsFunc(v.Findings, func(o Finding) bool { return o.Kind == f.Kind && o.Subject == f.Subject }) {
+			v.add(f)
+		}
 	}
 }
 
@@ -329,7 +333,7 @@ func (v *visit) roundTrip(r *Route) time.Duration { return 2*v.leg(r.From) + v.l
 
 // patience is how long another member's receipt may take, given what the services that count have lately needed.
 func (v *visit) patience(r *Route, counts func(Flow) bool) time.Duration {
-	patience := v.roundTrip(r)
+	patience := max(v.roundTrip(r), r.Recent().allowance())
 	for _, flow := range r.Recent().Flows {
 		usualMS := 2 * flow.Minute.LongestMS
 		if !flow.isSlow() {
@@ -368,9 +372,10 @@ func (v *visit) unanswered(r *Route) {
 	if !w.late {
 		problem = "the last answer was late, and " + problem
 	}
-	next := fmt.Sprintf("ask the admin of %s to run `ferry doctor`, which shows a stall or a freeze at that end", r.To)
+	next := fmt.Sprintf("ask the admin of %s to run `ferry doctor`, which shows a slow worker, a stall or a freeze at "+
+		"that end", r.To)
 	if r.Source.Acked < r.Source.Head {
-		next += "; and " + relayAdvice(r)
+		next += "; if it does not, " + relayAdvice(r)
 	}
 	next += v.trustAdvice(r.From, r.To) + v.trustAdvice(r.To, r.From)
 	v.add(routeFinding(UnansweredRoute, r, problem, next))
@@ -399,6 +404,9 @@ func (v *visit) pair(e *PairEnd) {
 	}
 	// A worker sees a call once it is final, and its vote needs a block of its own.
 	patience := 2*v.leg(e.Pair.Destination()) + slack
+	if r := v.snapshot.Route(e.Pair.Source(), e.Pair.Destination()); e.Hold == HoldWorker {
+		patience = max(patience, r.Recent().allowance())
+	}
 	key, progress := waitKey{StalledPair, e.Pair.String()}, e.Head()
 	ended := v.endsOf(e.Pair)
 	if before := v.waits[key]; before != nil && before.goesOnAt(e, ended) {

@@ -238,8 +238,8 @@ func hold(e *PairEnd) Finding {
 	case HoldWorker:
 		f.waitedMS = max(1, e.HeldMS)
 		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)
-		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its "+
-			"deadline or the stall limit", e.Pair.To)
+		f.Next = fmt.Sprintf("start the worker of %s if it is down, or else read its log; without a vote the call is "+
+			"rolled back at its deadline or the stall limit", e.Pair.To)
 		if e.HoldDetail == "has_attachments" {
 			f.Next += "; the call has attachments, so only a worker that says it reads them is offered it"
 		}

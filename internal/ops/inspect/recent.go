@@ -31,17 +31,18 @@ type Ended struct {
 }
 
 type span struct {
-	upToMS int64
-	calls  uint64
+	overMS, upToMS int64
+	calls          uint64
 }
 
-// DelayedBy reports whether waits for a worker took at least half of the time of most of the calls that were late.
+// DelayedBy reports whether waits for a worker can have taken half of the time of most of the calls that were late. A
+// wait just under a bound makes a call that is just over it, so it goes by the least that those calls took.
 func (e *Ended) DelayedBy(waits *Ended) bool {
 	var typicalMS int64
 	var slowest, long uint64
 	for _, s := range slices.Backward(e.spans) {
 		if 2*slowest < e.Late {
-			typicalMS, slowest = s.upToMS, slowest+s.calls
+			typicalMS, slowest = s.overMS, slowest+s.calls
 		}
 	}
 	for _, s := range waits.spans {
@@ -98,6 +99,14 @@ type Unanswered struct {
 
 // usualTargetMS holds for ledgers whose blocks leave time for it.
 const usualTargetMS = 5000
+
+// allowance is how long a call may wait unreported because its target is longer than the usual one.
+func (r *Recent) allowance() time.Duration {
+	if r.TargetMS <= usualTargetMS {
+		return 0
+	}
+	return seconds(r.TargetMS)
+}
 
 // LatestTarget is the last bound by which nodes count calls.
 const LatestTarget = 5 * time.Minute
@@ -194,7 +203,7 @@ func endedOf(counts *tallyv1.Counts, bounds []int64, targetMS int64) Ended {
 		if e.Timed += count; overMS >= targetMS {
 			e.Late += count
 		}
-		e.spans = append(e.spans, span{min(upToMS, e.LongestMS), count})
+		e.spans = append(e.spans, span{overMS, min(upToMS, e.LongestMS), count})
 		overMS, leastTotalMS = upToMS, leastTotalMS+overMS*int64(count)
 	}
 	within := func(percent uint64) int64 {

@@ -136,6 +136,9 @@ func TestAWorkerIsBlamedOnlyForMostOfTheLateCalls(t *testing.T) {
 	if !calls.DelayedBy(ended(12_000, 68, 0, 10, 20, 21, 32)) {
 		t.Error("a worker that took nearly all of the time is not blamed")
 	}
+	if !ended(21_000, 0, 0, 0, 0, 0, 12, 1).DelayedBy(ended(21_000, 0, 0, 0, 0, 12, 0, 1)) {
+		t.Error("waits just under a bound are not blamed for calls just over it")
+	}
 }
 
 func TestDoctorFindsNoRouteHealthyBeforeItsNodesHaveSearchedAllItsCalls(t *testing.T) {

@@ -30,7 +30,8 @@ const (
 // Step is one stretch of a call's path.
 type Step struct {
 	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared",
-	// "committed" and "aborted" for its legs, and a reason such as "refused" for one that did not prepare.
+	// "committed" and "aborted" for its legs, and a reason such as "refused" for one that did not prepare. It is
+	// "vote" for one of which that is not known.
 	Name   string `json:"name"`
 	Ledger string `json:"ledger"`
 	State  State  `json:"state"`

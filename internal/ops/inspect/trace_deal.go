@@ -42,10 +42,13 @@ func (t *Trace) explainDeal(far []farCall) {
 	t.Steps = []Step{own("saved", true)}
 	for i, leg := range call.Deal.Legs {
 		vote := far[i].vote(call, i)
-		t.Steps = append(t.Steps, vote)
 		if vote.Name == "prepared" && (call.Deal.Committing || call.Verdict != "") {
-			ends = append(ends, far[i].end(call, leg))
+			ends = append(ends, far[i].ending(call, leg))
 		}
+		if vote.State == Unknown {
+			vote.Name = "vote"
+		}
+		t.Steps = append(t.Steps, vote)
 		if leg.State == "" || call.Deal.Committing && leg.State != "committed" {
 			awaited = append(awaited, leg.Pair.Destination())
 		}
@@ -65,6 +68,11 @@ func (t *Trace) explainDeal(far []farCall) {
 	default:
 		t.WaitsFor = "the vote of " + ledgers
 		t.Next = "wait for that or the deal's deadline, or ask for a rollback with `ferry cancel`"
+		for _, leg := range far {
+			if leg.end != nil && leg.end.Hold == HoldDocument {
+				t.waitOnPair(leg.end, "")
+			}
+		}
 	}
 }
 
@@ -96,8 +104,8 @@ func (far *farCall) vote(call *Call, position int) Step {
 	return step
 }
 
-// end is the step in which a leg that has not refused commits or aborts.
-func (far *farCall) end(call *Call, leg Leg) Step {
+// ending is the step in which a leg that has not refused commits or aborts.
+func (far *farCall) ending(call *Call, leg Leg) Step {
 	executed, state, at := call.Verdict != "rolled back", unheard(call), time.Time{}
 	switch {
 	case far.last != nil:

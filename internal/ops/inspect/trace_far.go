@@ -29,6 +29,8 @@ const (
 // farCall is a call as its destination has it.
 type farCall struct {
 	stage farStage
+	// end is its pair's, while it is undecided.
+	end *PairEnd
 	// listed is set while it is pending.
 	listed *ferryv1.PendingCall
 	// first and last are its verdicts, as far as they were found. They are the same unless it was deferred.
@@ -53,7 +55,7 @@ func (in *Inspector) farStageOf(ctx context.Context, pair Pair, index uint64) fa
 	if end == nil {
 		return farCall{}
 	} else if index > end.Inbound {
-		return farCall{stage: farUndecided}
+		return farCall{stage: farUndecided, end: end}
 	}
 	for request := (&ledgerv1.PendingRequest{Service: callee}); ; {
 		page, err := in.admins[destination].Pending(ctx, request)

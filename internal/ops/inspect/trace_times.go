@@ -92,6 +92,9 @@ func (in *Inspector) timeAtDestination(ctx context.Context, t *Trace) {
 	} else if info, err := in.admins[destination].Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
 		last = info.Height
 	}
+	if len(t.Call.Attachments) > 0 {
+		return // It is offered only once its documents have followed it.
+	}
 	t.setTime("delivered", in.firstOffer(ctx, destination, placeAtDestination(t.Call.Pair, t.Call.Index), last,
 		t.Call.Saved.Add(-clockSlack).UnixMilli()))
 }

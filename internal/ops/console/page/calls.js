@@ -2,7 +2,7 @@
 
 import { byId, element, fillTable, named, row, show } from "./dom.js";
 import { choose, chosen } from "./view.js";
-import { duration, number } from "./words.js";
+import { duration, number, some, textOf } from "./words.js";
 
 /** @typedef {import("./words.js").Ended} Ended */
 /** @typedef {import("./words.js").Calls} Calls */
@@ -67,7 +67,7 @@ function strip(route) {
 function drawRoute(route) {
   if (!route) return show(byId("route"));
   const rows = route.callees.map((flow) => {
-    const text = typeof flow.text === "object" ? `${flow.text.base64} (base64)` : flow.text;
+    const text = textOf(flow.text);
     const last = flow.streak ? `${number(flow.streak)} in a row rolled back, the last as ${flow.reason}${text ? `: ${text}` : ""}` : reasons(flow.minute);
     return row(flow.callee, `${route.to}/${flow.callee}`, ...figures(route, flow.minute), slowestStep(route, flow.minute, flow), element("bdi", "", last));
   });
@@ -92,11 +92,13 @@ export function drawCalls(now) {
   });
   const read = now.ledgers.filter((ledger) => ledger.own);
   const covered = Math.min(...read.map((ledger) => ledger.covered_ms ?? 0));
+  const young = read.filter((ledger) => (ledger.covered_ms ?? 0) < 3_600_000).toSorted((a, b) => (a.covered_ms ?? 0) - (b.covered_ms ?? 0));
+  const began = some(young.map((ledger) => `${duration(ledger.covered_ms ?? 0)} ago at ${ledger.name}`));
   const notes = [
     rows.length === 0 && covered > 0 && "No call has ended.",
     rows.length > 0 && "Times run from a call's saving, and leave out any wait before that, long calls and deals.",
     now.calls.length > firstRows && `These are the worst of ${number(now.calls.length)} routes.`,
-    covered === 0 ? "Some ledger of yours cannot be read, or its nodes are of an earlier release." : covered < 3_600_000 && `Counting began ${duration(covered)} ago, when a node started.`,
+    covered === 0 ? "Some ledger of yours cannot be read, or its nodes are of an earlier release." : began && `Counting began when a node started: ${began}.`,
   ];
   fillTable(byId("calls"), ["Route", ...headings, "Each minute", "Time goes to", ""], rows, notes.filter(Boolean).join(" "));
   drawRoute(now.calls.find((route) => route.from === chosen("from") && route.to === chosen("to")));

@@ -3,7 +3,7 @@
 import { byId, element, named, show } from "./dom.js";
 import { get, messageOf, pause, pollMs } from "./server.js";
 import { choose, chosen } from "./view.js";
-import { duration, moment, number, pairName } from "./words.js";
+import { duration, moment, number, pairName, textOf } from "./words.js";
 
 const input = /** @type {HTMLInputElement} */ (byId("key"));
 
@@ -15,14 +15,14 @@ const documents = (attachments) => attachments.map(({ id, size }) => `${id}, ${n
 
 /** @param {import("./words.js").Trace} trace */
 function timeline({ service, call, steps = [], waits_for, next }) {
-  const result = typeof call.result === "object" ? `${call.result.base64} (base64)` : call.result;
   const facts = Object.entries({
     Key: call.key,
     Call: call.pair && call.index ? `${pairName(call.pair)}, index ${call.index}` : service,
     Deal: call.deal && `${call.deal.id.slice(0, 12)}${call.deal.in_doubt ? ", in doubt" : ""}`,
     Legs: call.deal?.legs.map((leg) => `${leg.pair.to}, index ${leg.index}`).join("; "),
+    Terms: textOf(call.deal?.terms),
     Outcome: [call.verdict, call.reason].filter(Boolean).join(": ") || (call.index ? "not known yet" : call.stage),
-    [call.verdict === "executed" ? "Result" : "Refusal"]: result,
+    [call.verdict === "executed" ? "Result" : "Refusal"]: textOf(call.result),
     Documents: documents([...(call.attachments ?? []), ...(call.deal?.legs.flatMap((leg) => leg.attachments ?? []) ?? [])]),
     "With the result": documents(call.result_attachments ?? []),
     Token: call.token,

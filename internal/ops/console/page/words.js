@@ -2,6 +2,7 @@
 
 /**
  * @typedef {{from: string, to: string, lane?: number}} Pair
+ * @typedef {string | {base64: string}} Data
  * @typedef {{name: string, own: boolean, unreachable?: string, held_pairs: number, covered_ms?: number}} Ledger
  * @typedef {{from: string, to: string, rate?: number, lag?: number, open?: number, carrier?: string, problem?: string}} Route
  * @typedef {{name: string, reaches?: string[], misses?: string[]}} Relay
@@ -11,14 +12,14 @@
  * @typedef {{calls: number, rolled_back: number, reasons?: Record<string, number>, timed: number, late: number, median_ms: number, p99_ms: number,
  *   longest_ms: number, split?: {there_ms: number, back_ms: number}}} Ended
  * @typedef {{worker_ms?: number, not_worker?: boolean}} Delay
- * @typedef {{callee: string, minute: Ended, streak?: number, reason?: string, text?: string | {base64: string}} & Delay} Flow
+ * @typedef {{callee: string, minute: Ended, streak?: number, reason?: string, text?: Data} & Delay} Flow
  * @typedef {{from: string, to: string, at_source: boolean, target_ms: number, hour: Ended, minutes: string, callees: Flow[],
  *   more_callees?: number, problem?: string} & Delay} Calls
  * @typedef {{network: string, taken: string, ledgers: Ledger[], stopped: Record<string, string>, routes: Route[], relays: Relay[],
  *   calls: Calls[], findings: Finding[], more: Record<string, number>, problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
- * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: string | {base64: string},
+ * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: Data,
  *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean, token?: string,
- *   deal?: {id: string, in_doubt?: boolean, legs: {pair: Pair, index: number, attachments?: Attachment[]}[]},
+ *   deal?: {id: string, in_doubt?: boolean, terms?: Data, legs: {pair: Pair, index: number, attachments?: Attachment[]}[]},
  *   attachments?: Attachment[], result_attachments?: Attachment[]}} Call
  * @typedef {{id: string, size: number}} Attachment
  * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string, time?: string}[], waits_for?: string, next?: string}} Trace
@@ -36,6 +37,8 @@ const tenths = (ms, unitMs) => (Math.ceil((10 * ms) / unitMs) / 10).toLocaleStri
  * @param {number} ms
  */
 export const duration = (ms) => (Math.abs(ms) < 1000 ? `${ms} ms` : Math.abs(ms) < 120_000 ? `${tenths(ms, 1000)} s` : `${tenths(ms, 60_000)} min`);
+/** @param {Data | undefined} data */
+export const textOf = (data) => (typeof data === "object" ? `${data.base64} (base64)` : data);
 /** @param {Pair} pair */
 export const pairName = (pair) => `${pair.from} → ${pair.to}${pair.lane ? `, lane ${pair.lane}` : ""}`;
 /** @param {string} time */
