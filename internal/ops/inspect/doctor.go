@@ -264,7 +264,7 @@ func (v *visit) pending(r *Route) {
 	if r.Destination != nil && r.Destination.InDoubt > 0 {
 		// Both ends of a route count a leg.
 		f := inDoubt(r)
-		if !slices.ContainsFunc(v.Findings, func(o Finding) bool { return o.Kind == f.Kind && o.Subject == f.Subject }) {
+		if !slices.ContainsFunc(v.Findings, f.isLike) {
 			v.add(f)
 		}
 	}

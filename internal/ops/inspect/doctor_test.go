@@ -133,7 +133,9 @@ func TestDoctor(t *testing.T) {
 		}, "process down a.relay0; neglected route a -> b"},
 		"worker within the operator's target": {func(s *inspect.Snapshot, n uint64) {
 			s.Routes[0].Destination.Recent = &inspect.Recent{TargetMS: 30_000}
-			s.Held = []inspect.PairEnd{{Pair: pair, Inbound: n / 25, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%25)}}
+			s.Held = []inspect.PairEnd{
+				{Pair: pair, Inbound: n / 25, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%25)},
+			}
 		}, ""},
 		"worker gone": {func(s *inspect.Snapshot, n uint64) {
 			s.Held = []inspect.PairEnd{{Pair: pair, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n)}}

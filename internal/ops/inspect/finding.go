@@ -100,6 +100,10 @@ type Finding struct {
 	blamesWorker bool
 }
 
+func (f *Finding) isLike(other Finding) bool {
+	return other.Kind == f.Kind && other.Subject == f.Subject
+}
+
 func routeFinding(kind Kind, r *Route, problem, next string) Finding {
 	return Finding{Kind: kind, Subject: r.String(), From: r.From, To: r.To, Problem: problem, Next: next}
 }

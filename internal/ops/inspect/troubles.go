@@ -88,8 +88,7 @@ func (l *Ledger) noteTroubles(answer probed) {
 		}
 		f.Problem = fmt.Sprintf("%s says: %.600q", answer.Name, report.Detail)
 		f.Next = remedy(f.Kind, l.Name, f.From)
-		same := func(other Finding) bool { return other.Kind == f.Kind && other.Subject == f.Subject }
-		if f.Next != "" && !slices.ContainsFunc(l.Troubles, same) {
+		if f.Next != "" && !slices.ContainsFunc(l.Troubles, f.isLike) {
 			l.Troubles = append(l.Troubles, f)
 		}
 	}

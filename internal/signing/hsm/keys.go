@@ -8,6 +8,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/miekg/pkcs11"
 
@@ -66,9 +68,8 @@ func (t *Token) publicOf(object pkcs11.ObjectHandle) (key identity.PublicKey, _ 
 	return key, err
 }
 
-// scan finds every pair, whoever made it.
-func (t *Token) scan() error {
-	clear(t.pairs)
+// scan finds a key's pair, or for nil every pair, whoever made it.
+func (t *Token) scan(wanted *identity.PublicKey) error {
 	publics, err := t.find(pkcs11.CKO_PUBLIC_KEY)
 	byID := map[string]map[identity.PublicKey]pkcs11.ObjectHandle{}
 	for _, public := range publics {
@@ -83,7 +84,9 @@ func (t *Token) scan() error {
 		return err
 	}
 	for id, publics := range byID {
-		err = errors.Join(err, t.match([]byte(id), publics))
+		if wanted == nil || slices.Contains(slices.Collect(maps.Keys(publics)), *wanted) {
+			err = errors.Join(err, t.match([]byte(id), publics))
+		}
 	}
 	return err
 }
@@ -93,11 +96,11 @@ var probe = []byte("ferry-signer asks which public key is this key's")
 
 // match pairs the public objects of one CKA_ID with its private ones. Tools leave that empty unless they are given one.
 func (t *Token) match(id []byte, publics map[identity.PublicKey]pkcs11.ObjectHandle) error {
-	privates, err := t.find(pkcs11.CKO_PRIVATE_KEY, attribute(pkcs11.CKA_ID, id))
+	privates, err := t.find(pkcs11.CKO_PRIVATE_KEY, attribute(pkcs11.CKA_ID, id), attribute(pkcs11.CKA_SIGN, true))
 	if err != nil {
 		return err
 	}
-	alone := len(publics) == 1 && len(privates) == 1
+	alone := len(id) > 0 && len(publics) == 1 && len(privates) == 1
 	for _, private := range privates {
 		var signature []byte
 		var unsigned error
@@ -126,7 +129,7 @@ func (t *Token) sign(private pkcs11.ObjectHandle, message []byte) ([]byte, error
 func (t *Token) with(key identity.PublicKey, do func(pair) error) error {
 	return t.inSession(func() (unsure error) {
 		if _, known := t.pairs[key]; !known {
-			unsure = t.scan()
+			unsure = t.scan(&key)
 		}
 		if found, known := t.pairs[key]; known {
 			return do(found)
@@ -139,7 +142,7 @@ func (t *Token) with(key identity.PublicKey, do func(pair) error) error {
 
 // Keys lists the token's Ed25519 keys.
 func (t *Token) Keys() (keys []identity.PublicKey, _ error) {
-	err := t.inSession(t.scan)
+	err := t.inSession(func() error { clear(t.pairs); return t.scan(nil) })
 	for key := range t.pairs {
 		keys = append(keys, key)
 	}
