@@ -42,7 +42,7 @@ func startAmongRelays(t *testing.T) (w *world, onDuty, reserves []string) {
 	}
 	roster := rank.NewRoster(reserves)
 	onDuty = slices.Concat(roster.Order("port")[:decide.Watchers], roster.Order("customs")[:decide.Watchers])
-	reserves = slices.DeleteFunc(slices.Clone(reserves), func(name string) bool { return slices.Contains(onDuty, name) })
+	reserves = slices.DeleteFunc(slices.Clone(reserves), func(r string) bool { return slices.Contains(onDuty, r) })
 	n.Start(append(others, onDuty...)...)
 	time.AfterFunc(3*time.Minute, cancel)
 	w = &world{n, n.Client("port"), n.Client("customs")}
@@ -110,7 +110,8 @@ func TestARelayThatTricklesADocumentIsReplaced(t *testing.T) {
 	w, onDuty, reserves := startAmongRelays(t)
 	w.Stop("customs.gateway0")
 	call := client.Call{
-		From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, random(parts*mib)), Timeout: time.Hour,
+		From: "echo", To: "customs/echo", Key: "k", Attachments: w.upload(w.port, random(parts*mib)),
+		Timeout: time.Hour,
 	}
 	_, err := w.port.Send(w.Ctx, call)
 	w.Must(err)

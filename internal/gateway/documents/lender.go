@@ -88,14 +88,16 @@ func (f *fetch) bringPieces(ctx context.Context, first, count int) (got int, _ e
 	}
 	defer f.turns.Release(1)
 	ticket := f.secret.Ticket(f.head.id)
-	request := &carriagev1.FetchRequest{Lender: f.want.Peer, Ticket: ticket[:], First: uint32(first), Count: uint32(count)}
-	if f.failing.Load() && !carriage.IsProbe(request) {
-		probe := &carriagev1.FetchRequest{Lender: f.want.Peer, Ticket: ticket[:], First: document.ManifestPiece, Count: 1}
-		if _, err := f.askInTurn(ctx, probe); err != nil {
+	request := func(first, count uint32) *carriagev1.FetchRequest {
+		return &carriagev1.FetchRequest{Lender: f.want.Peer, Ticket: ticket[:], First: first, Count: count}
+	}
+	asked := request(uint32(first), uint32(count))
+	if f.failing.Load() && !carriage.IsProbe(asked) {
+		if _, err := f.askInTurn(ctx, request(document.ManifestPiece, 1)); err != nil {
 			return 0, err
 		}
 	}
-	return f.askInTurn(ctx, request)
+	return f.askInTurn(ctx, asked)
 }
 
 func (f *fetch) askInTurn(ctx context.Context, request *carriagev1.FetchRequest) (got int, _ error) {

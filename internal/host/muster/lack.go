@@ -12,9 +12,9 @@ const lackLasts = 5 * time.Minute
 
 func (d *debt) lapsed(now time.Time) bool { return now.Sub(d.dueAt) > lackLasts }
 
-// Lack reports that a fetch of a peer's document has failed, or was slow. While that is repeated, relays are summoned as for a
-// call that is overdue. One that checks a route also stands for its ledgers' documents. The caller has checked that the
-// ledger is a peer.
+// Lack reports that a fetch of a peer's document has failed, or was slow. While that is repeated, relays are summoned
+// as for a call that is overdue. One that checks a route also stands for its ledgers' documents. The caller has checked
+// that the ledger is a peer.
 func (r *Roll) Lack(peer string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -75,7 +75,7 @@ func TestRelaysThatFailOrTrickleGoBehindASoundOne(t *testing.T) {
 			_ = d.fetch("port", 4)
 		}
 		if hung.Load() != 2 || slow.Load() != 2 || d.summonses.Load() != 5 {
-			t.Fatalf("the relays had %d and %d errands, with %d summonses", hung.Load(), slow.Load(), d.summonses.Load())
+			t.Fatalf("they had %d and %d errands, with %d summonses", hung.Load(), slow.Load(), d.summonses.Load())
 		}
 		sound := d.relay(taking(time.Millisecond))
 		for range 10 {
