@@ -40,7 +40,7 @@ const (
 	// nodeLoans bounds one node's errands in progress, which that node shares out among the relays. Of all nodes'
 	// errands, quickLoans read ahead.
 	nodeLoans, quickLoans = 128, 64
-	// storeWait bounds one request to the store, destroyWait a folder's destruction, and bulkWait a long listing.
+	// storeWait bounds a small request to the store, destroyWait a folder's destruction, and bulkWait any other.
 	storeWait, destroyWait, bulkWait = 30 * time.Second, 2 * time.Minute, 30 * time.Minute
 	// Pauses after a failure double between these bounds.
 	firstRetry, lastRetry = 10 * time.Millisecond, 5 * time.Second

@@ -61,6 +61,8 @@ type sighting struct {
 
 // look returns nil for a place that has yet to become the store, unless it is to begin that.
 func (o *owned) look(ctx context.Context, begin bool) (*sighting, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeWait)
+	defer cancel()
 	generation, err := o.owner.generation(ctx)
 	if err != nil {
 		return nil, err

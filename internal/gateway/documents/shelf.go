@@ -80,29 +80,28 @@ func borrow() []byte { return spare.Get(document.PartBytes + document.SealOverhe
 func (s shelf) put(ctx context.Context, name string, content []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
-	carriage.Passed.Add(uint64(len(content)))
 	return s.store.Put(ctx, name, content)
 }
 
 func (s shelf) get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeWait)
 	defer cancel()
-	content, err := s.store.Get(ctx, name, buffer)
-	carriage.Passed.Add(uint64(len(content)))
-	return content, err
+	return s.store.Get(ctx, name, buffer)
 }
 
 func (s shelf) putPart(ctx context.Context, name string, part []byte) error {
-	return s.writes.move(ctx, func() error { return s.put(ctx, name, part) })
+	carriage.Passed.Add(uint64(len(part)))
+	return s.writes.move(ctx, func(ctx context.Context) error { return s.store.Put(ctx, name, part) })
 }
 
 // getPart returns errDamaged unless the store has the part as it should be. No listing shows a part that has decayed,
 // so that is noted for whoever vouches for the document next.
 func (s shelf) getPart(ctx context.Context, h *head, position int, buffer []byte) (part []byte, _ error) {
-	err := s.reads.move(ctx, func() (err error) {
-		part, err = s.get(ctx, h.partName(position), buffer)
+	err := s.reads.move(ctx, func(ctx context.Context) (err error) {
+		part, err = s.store.Get(ctx, h.partName(position), buffer)
 		return err
 	})
+	carriage.Passed.Add(uint64(len(part)))
 	if err == nil && !h.Has(position, part) {
 		doubt := fmt.Sprint(h.folderName(), doubtPrefix, position)
 		if noted, _ := s.has(ctx, doubt); !noted {

@@ -96,6 +96,9 @@ func (s *stream) lateMarginMs(o *offered, timeMs int64) int64 {
 	return min(o.doubledMs, 2*(timeMs-o.offeredAt[0].timeMs))
 }
 
+// attachmentBytes bounds what one takes in a response.
+const attachmentBytes = 80
+
 // sift returns the calls of a read to offer, and passes those among them that are too late. It moves the pair on to
 // the next call that can be offered, so that the ledger never comes to a late one before its pass does.
 func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.WaitingCall) {
@@ -123,7 +126,7 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 			passes = append(passes, txn.Cast{Index: call.Index, Answer: txn.Passes})
 			continue
 		}
-		bytes += len(call.Payload) + proto.Size(call.Deal)
+		bytes += len(call.Payload) + proto.Size(call.Deal) + len(call.Attachments)*attachmentBytes
 		if uint64(len(offers)) == o.room || len(offers) > 0 && bytes > s.runBytes() {
 			through = call.Index - 1
 			break

@@ -71,8 +71,8 @@ func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.
 	if vote.Refuse {
 		cast.Answer = txn.Refuses
 	}
-	switch {
-	case len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
+	switch known := len(attachments) == 0 || rules >= document.Rules; {
+	case known && len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
 	case vote.Refuse:
 		if cast.Result = result[:min(len(result), limit.LeastPayloadBytes)]; utf8.Valid(result) {
 			cast.Result = bytes.ToValidUTF8(cast.Result, nil) // The cut may have split a character.

@@ -18,7 +18,8 @@ type Object struct {
 }
 
 // Store keeps objects under names with slashes. A folder's name ends with one. An error matches fs.ErrNotExist only if
-// the store says that it lacks an object, and syscall.ENOSPC if it is full.
+// the store says that it lacks an object, and syscall.ENOSPC if it is full. A Put or Get fails once the store has been
+// silent for under a minute, so it needs no deadline that a narrow link could miss.
 type Store interface {
 	// Put returns once the object is durable. It appears whole or not at all.
 	Put(ctx context.Context, name string, content []byte) error

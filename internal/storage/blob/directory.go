@@ -26,6 +26,9 @@ const (
 	maxThreads = 128
 )
 
+// objectWait bounds a Put or Get, since a file system shows no progress. Tests shorten it.
+var objectWait = 30 * time.Second
+
 // directory is never created here, since one that is absent may be on a disk that is not mounted.
 type directory struct {
 	root, ledger string
@@ -109,6 +112,8 @@ func inMarked[T any](
 }
 
 func (d directory) Put(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectWait)
+	defer cancel()
 	_, err := inMarked(ctx, d, name, func(folder *os.Root, name string) (any, error) {
 		return nil, put(folder, name, content)
 	})
@@ -152,6 +157,8 @@ func syncIn(folder *os.Root, name string) error {
 }
 
 func (d directory) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, objectWait)
+	defer cancel()
 	return inMarked(ctx, d, name, func(folder *os.Root, name string) ([]byte, error) {
 		file, err := folder.Open(name)
 		if err != nil {

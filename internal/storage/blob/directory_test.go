@@ -21,14 +21,14 @@ func TestADirectoryThatHangsTakesABoundedNumberOfThreads(t *testing.T) {
 	if err := errors.Join(d.SetMark(t.Context(), "mark"), syscall.Mkfifo(pipe, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
+	defer func(usual time.Duration) { objectWait = usual }(objectWait)
+	objectWait = 500 * time.Millisecond
 	threads := pprof.Lookup("threadcreate")
 	before := threads.Count()
 	var requests sync.WaitGroup
 	for range 8 * maxThreads {
 		requests.Go(func() {
-			if _, err := d.Get(ctx, "pipe", nil); !errors.Is(err, context.DeadlineExceeded) {
+			if _, err := d.Get(t.Context(), "pipe", nil); !errors.Is(err, context.DeadlineExceeded) {
 				t.Errorf("a request ends with %v", err)
 			}
 		})
