@@ -126,6 +126,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
 - [cloned-database-keeps-a-survey](cloned-database-keeps-a-survey.md): A cloned database kept another service's survey.
 - [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
+- [call-stalls-while-its-gateway-reads-it](call-stalls-while-its-gateway-reads-it.md): A sound call stalled behind a stalled one, if the gateway's next read was slow.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
 - [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
@@ -319,6 +320,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
+- [hung-standby-holds-its-pair-until-the-deadline](hung-standby-holds-its-pair-until-the-deadline.md): A call that hung at a standby never stalled, and a standby that waited was taken for absent.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
 - [idle-chain-ignores-its-upgrade](idle-chain-ignores-its-upgrade.md): An idle Cosmos chain ignored its upgrade.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
@@ -878,6 +880,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stray-vote-spoils-a-batch](stray-vote-spoils-a-batch.md): One worker's stray vote failed other tokens' calls.
+- [stream-spins-on-a-call-that-awaits-its-document](stream-spins-on-a-call-that-awaits-its-document.md): A stream read one pair without pause until a document came.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.

@@ -4,4 +4,4 @@ An independent tester, a model, ran two services in one database, one on a ledge
 
 **Cause.** A connector's own check for a restore no longer counts towards the stall limit, but its wait for another service's check does.
 
-**Not fixed,** and only the tester's script `tconn/crash-stalls-calls-beside-a-slow-ledgers-service` shows it.
+It is [fixed](calls-stall-while-another-service-is-checked.md), and the tester's script `tconn/crash-stalls-calls-beside-a-slow-ledgers-service` is right.

@@ -196,7 +196,9 @@ func (s *stream) putsOff(o *offered, inbox *ledgerv1.Inbox) bool {
 	// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 	// that the other has not had the time to answer, unless it has let one end since it was last heard.
 	early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && !s.waited(o.firstSince, o.height)
-	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early
+	// A listing counts the calls that wait for a document, and no read shows them yet.
+	withheld := o.early == nil && o.height >= s.noted && o.read >= inbox.Pair.Received && o.read < o.received
+	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early || withheld
 }
 
 func (s *stream) runBytes() int {

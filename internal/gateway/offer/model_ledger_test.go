@@ -23,6 +23,9 @@ type modelLedger struct {
 	*brokertest.Ledger
 	t    *testing.T
 	feed *feed.Feed
+	// beforeRead, if set, may hold up a read of inboxes, and refuses may turn an operation away at the gateway.
+	beforeRead func()
+	refuses    func(*txn.Op) *ferryv1.Failure
 
 	mu    sync.Mutex
 	queue []submission
@@ -81,12 +84,15 @@ func (m *modelLedger) step(after time.Duration, crowded bool) brokertest.Block {
 type modelGateway struct {
 	Gateway
 	*modelLedger
-	life context.Context
+	life   context.Context
+	server *Server
 }
 
 func (m *modelLedger) newServer(life context.Context) *Server {
 	limits := submit.LimitsFor(roomySteps, m.Env.Bytes, m.Env.Interval, 0)
-	return New(modelGateway{modelLedger: m, life: life}, m.Name, limits, m.feed, slog.New(slog.DiscardHandler))
+	srv := New(nil, m.Name, limits, m.feed, slog.New(slog.DiscardHandler))
+	srv.gateway = modelGateway{modelLedger: m, life: life, server: srv}
+	return srv
 }
 
 func (modelGateway) Revoked(context.Context) error { return nil }
@@ -106,6 +112,7 @@ func (g modelGateway) Blocks(ctx context.Context, from uint64, visit func(*ledge
 	for ; ; from++ {
 		block, err := g.feed.Await(ctx, from)
 		if err == nil {
+			g.server.NoteSigns(block)
 			err = visit(block)
 		}
 		if err != nil {
@@ -127,6 +134,9 @@ func (g modelGateway) Held(
 func (g modelGateway) Inbox(
 	_ context.Context, _ uint64, req *ledgerv1.InboxRequest,
 ) (*ledgerv1.InboxResponse, *ferryv1.Failure) {
+	if g.beforeRead != nil {
+		g.beforeRead()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	view := g.View()
@@ -162,6 +172,10 @@ func (g modelGateway) Inbox(
 func (g modelGateway) Submit(_ context.Context, entries []submit.Entry) (int, func() []submit.Reply) {
 	s := submission{replies: make(chan []submit.Reply, 1)}
 	for _, e := range entries {
+		if g.refuses != nil && g.refuses(&e.Op) != nil {
+			refusals := slices.Repeat([]submit.Reply{{Failure: g.refuses(&e.Op)}}, len(entries))
+			return len(entries), func() []submit.Reply { return refusals }
+		}
 		s.ops = append(s.ops, e.Op)
 	}
 	g.mu.Lock()

@@ -36,9 +36,16 @@ type modelCall struct {
 	// heldPair is the part of that since firstAt, when it became its pair's first.
 	heldPair time.Duration
 	firstAt  time.Time
-	// decided is closed at its verdict.
+	// decided is closed at its verdict, which took so long from firstAt.
 	decided chan struct{}
 	reason  contract.Reason
+	took    time.Duration
+}
+
+// modelCalls are known by lane and index.
+type modelCalls struct {
+	mu    sync.Mutex
+	calls map[[2]uint64]*modelCall
 }
 
 // modelWorker begins runs of one call in order, and keeps to its concurrency.
@@ -49,8 +56,7 @@ type modelWorker struct {
 	// rounds has what ends the runs of each lane, once it restarts.
 	rounds map[uint32]chan struct{}
 
-	mu       sync.Mutex
-	calls    map[[2]uint64]*modelCall
+	*modelCalls
 	round    uint64
 	outlived []*ferryv1.UnfinishedRun
 }
@@ -167,53 +173,79 @@ func strained(random *rand.Rand, block int) (time.Duration, bool) {
 	return time.Second + time.Duration(random.IntN(5))*time.Duration(block/45%2)*time.Second, block%45 >= 15
 }
 
-// runModel plays one seed, and returns its calls once all are decided.
-func runModel(t *testing.T, seed uint64, blocks weather, gap time.Duration) map[[2]uint64]*modelCall {
-	random := rand.New(rand.NewPCG(seed, 0))
+// A model is a ledger that has received calls for its worker.
+type model struct {
+	*modelLedger
+	*modelCalls
+}
+
+// newModel takes each lane's payloads.
+func newModel(t *testing.T, lanes ...[]string) model {
 	ledgers := brokertest.New(t, brokertest.Terms(),
 		brokertest.Spec{Name: "a", Rules: modelRules}, brokertest.Spec{Name: "b", Rules: modelRules})
-	w := &modelWorker{hands: 1 + random.IntN(3), shared: seed%2 == 0, calls: map[[2]uint64]*modelCall{}}
+	calls := map[[2]uint64]*modelCall{}
 	var sends []txn.Op
-	for lane := range uint64(5) {
-		for index := range uint64(3) {
-			payload := [...]string{"10ms", "10ms", "2s", "16s", "28s", hungCall, hiddenCall}[random.IntN(7)]
-			w.calls[[2]uint64{lane, index + 1}] = &modelCall{payload: payload, decided: make(chan struct{})}
-			w.calls[[2]uint64{lane, 1}].firstAt = time.Now()
+	for lane, payloads := range lanes {
+		for index, payload := range payloads {
+			calls[[2]uint64{uint64(lane), uint64(index + 1)}] = &modelCall{payload: payload, decided: make(chan struct{})}
 			sends = append(sends, txn.Op{
 				Kind: txn.Send, Service: "echo", Key: fmt.Sprint(lane, "/", index), Peer: txn.AddressOf("b/worker"),
 				Lane: uint8(lane), Timeout: 24 * time.Hour, Body: []byte(payload),
 			})
 		}
+		calls[[2]uint64{uint64(lane), 1}].firstAt = time.Now()
 	}
 	ledgers[0].Do(sends...)
 	ledgers[1].Receive(ledgers[0])
+	return model{newModelLedger(t, ledgers[1]), &modelCalls{calls: calls}}
+}
 
-	l := newModelLedger(t, ledgers[1])
-	ctx, stop := context.WithCancel(t.Context())
+// play makes blocks beside some copies of the worker, until all calls are decided.
+func (m model) play(blocks weather, random *rand.Rand, copies ...func(context.Context)) map[[2]uint64]*modelCall {
+	ctx, stop := context.WithCancel(m.t.Context())
 	var working sync.WaitGroup
 	defer working.Wait()
 	defer stop()
-	working.Go(func() { w.work(ctx, l, rand.New(rand.NewPCG(seed, 1)), gap) })
-	for block, open := 0, len(sends); open > 0; block++ {
+	for _, work := range copies {
+		working.Go(func() { work(ctx) })
+	}
+	for block, open := 0, len(m.calls); open > 0; block++ {
 		if block == 5000 {
-			held, _ := l.View().Held("", 10)
-			t.Fatalf("these pairs are held for good: %v", held)
+			held, _ := m.View().Held("", 10)
+			m.t.Fatalf("these pairs are held for good: %v", held)
 		}
-		for verdict, err := range event.Verdicts(l.step(blocks(random, block)).Events.Verdicts) {
+		for verdict, err := range event.Verdicts(m.step(blocks(random, block)).Events.Verdicts) {
 			if err != nil {
-				t.Fatal(err)
+				m.t.Fatal(err)
 			}
-			call := w.calls[[2]uint64{uint64(verdict.Pair.Lane), verdict.Index}]
-			w.mu.Lock()
-			if next := w.calls[[2]uint64{uint64(verdict.Pair.Lane), verdict.Index + 1}]; next != nil {
+			call := m.calls[[2]uint64{uint64(verdict.Pair.Lane), verdict.Index}]
+			m.modelCalls.mu.Lock()
+			if next := m.calls[[2]uint64{uint64(verdict.Pair.Lane), verdict.Index + 1}]; next != nil {
 				next.firstAt = time.Now()
 			}
-			call.reason, open = verdict.Reason, open-1
-			w.mu.Unlock()
+			call.reason, call.took, open = verdict.Reason, time.Since(call.firstAt), open-1
+			m.modelCalls.mu.Unlock()
 			close(call.decided)
 		}
 	}
-	return w.calls
+	return m.calls
+}
+
+// runModel plays one seed.
+func runModel(t *testing.T, seed uint64, blocks weather, gap time.Duration) map[[2]uint64]*modelCall {
+	random := rand.New(rand.NewPCG(seed, 0))
+	w := &modelWorker{hands: 1 + random.IntN(3), shared: seed%2 == 0}
+	lanes := make([][]string, 5)
+	for lane := range lanes {
+		for range 3 {
+			payload := [...]string{"10ms", "10ms", "2s", "16s", "28s", hungCall, hiddenCall}[random.IntN(7)]
+			lanes[lane] = append(lanes[lane], payload)
+		}
+	}
+	m := newModel(t, lanes...)
+	w.modelCalls = m.modelCalls
+	return m.play(blocks, random,
+		func(ctx context.Context) { w.work(ctx, m.modelLedger, rand.New(rand.NewPCG(seed, 1)), gap) })
 }
 
 // Real streams and a real broker serve calls that are quick, slow, hung or never offered.

@@ -60,10 +60,12 @@ func (s *stream) wordsOfSlowRuns(now time.Time) (ops []txn.Op) {
 // sweep times the calls that hold up their pairs and are in no run. The worker has left those out of a ballot, or does
 // not take their documents. While it owes no vote, sweep also says that the wait of any other call is not its fault.
 func (s *stream) sweep(now time.Time) (ops []txn.Op) {
-	if s.desk == nil || !s.speaks() || now.Sub(s.sweptAt) < s.stallLimit/sweepsPerLimit {
+	if s.desk == nil || now.Sub(s.sweptAt) < s.stallLimit/sweepsPerLimit {
 		return nil
 	}
-	s.sweptAt = now
+	if s.sweptAt = now; !s.speaks() {
+		return s.standingBy(now)
+	}
 	for _, o := range s.pairs {
 		first := [2]uint64{s.roundOf(o), o.decided + 1}
 		if !s.waitsOutside(o) {
@@ -87,13 +89,26 @@ func (s *stream) sweep(now time.Time) (ops []txn.Op) {
 	return ops
 }
 
+// standingBy says that the worker is there, while the stream holds it back for another copy that may be dead.
+func (s *stream) standingBy(now time.Time) []txn.Op {
+	o := s.awaitedRedo(s.noted)
+	if o == nil || !s.timesCalls() || now.Sub(s.signedAt) < s.stallLimit/signsPerLimit {
+		return nil
+	}
+	s.signedAt = now
+	return []txn.Op{s.sign(o)}
+}
+
 // waitsOutside reports whether the stream serves a pair whose first call is in no run.
 func (s *stream) waitsOutside(o *offered) bool {
 	return o.decided < o.received && s.serves(o) && (o.current == nil || o.current.open[0] > o.decided+1)
 }
 
-// isLeftOut reports whether such a call will be in no later run of its round either.
-func (o *offered) isLeftOut() bool { return o.read > o.decided && !o.stale && o.early == nil }
+// isLeftOut reports whether such a call will be in no later run of its round either. If a later round has been
+// announced, the call waits for a read, and that is the gateway's delay.
+func (o *offered) isLeftOut() bool {
+	return o.read > o.decided && !o.stale && o.round >= o.announced && o.early == nil
+}
 
 func (s *stream) stall(o *offered, index uint64, held time.Duration) txn.Op {
 	op := s.sign(o)

@@ -85,15 +85,23 @@ func (s *stream) mayBid(height uint64) func(*offered) bool {
 	if !s.shift.bidding() {
 		return func(*offered) bool { return true }
 	}
-	for _, o := range s.pairs {
-		if o.redoTakes > 0 && s.feed.Intervals(o.redoSince, height) < o.redoTakes {
-			return func(*offered) bool { return false }
-		}
+	if s.awaitedRedo(height) != nil {
+		return func(*offered) bool { return false }
 	}
 	rival, atWork := s.rival(height)
 	return func(o *offered) bool {
 		return !atWork || o.from == rival.from && s.waited(max(rival.first, o.firstSince), height)
 	}
+}
+
+// awaitedRedo returns a pair whose first call the new holder may still be at, or nil.
+func (s *stream) awaitedRedo(height uint64) *offered {
+	for _, o := range s.pairs {
+		if o.redoTakes > 0 && s.feed.Intervals(o.redoSince, height) < o.redoTakes {
+			return o
+		}
+	}
+	return nil
 }
 
 // heard takes a ballot of the shift that holds the baton, or held it last.

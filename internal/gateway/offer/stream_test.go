@@ -230,3 +230,13 @@ func TestNoCallStallsWhileTheGatewayHasAVoteOnItsPairW6(t *testing.T) {
 		t.Error("the worker has not one limit in which to repeat a vote that was refused")
 	}
 }
+
+// A listing counts the calls that wait for a document, and a read leaves them out.
+func TestAListedCallThatAwaitsItsDocumentIsReadOnceABlock(t *testing.T) {
+	s, _ := streamWith(t, &ferryv1.OffersRequest{}, 1)
+	for _, due := range []bool{true, false} {
+		if asked, _ := reads(t, s, &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{}}); (asked != nil) != due {
+			t.Errorf("the stream asks for %v", asked)
+		}
+	}
+}

@@ -74,8 +74,12 @@ func (s *stream) look(now time.Time) (busy bool) {
 }
 
 // isAtWork reports whether the worker has been heard within a limit, or may take longer over a run that is in vain. The
-// calls that wait for it then do not stall.
+// calls that wait for it then do not stall. A standby cannot ask for a stall, so one that hangs must count as absent.
 func (s *stream) isAtWork(now time.Time) bool {
+	hangs := func(h *handed) bool { return s.desk.held(h, now) >= s.stallLimit }
+	if !s.speaks() && slices.ContainsFunc(s.desk.inHand(), hangs) {
+		return false
+	}
 	return now.Sub(s.desk.heardAt) < s.stallLimit || slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool {
 		return s.counts(h) && s.isSpared(h, now)
 	})
