@@ -55,7 +55,7 @@ func TestACallDoesNotStallWhileItsGatewayReadsItW6(t *testing.T) {
 	})
 }
 
-// A second copy takes the baton during the first one's slow call, and dies. The first then leaves it time for that call.
+// A second copy takes the baton during the first one's slow call, and dies. The first leaves it time for that call.
 func TestAStandbyThatWaitsItsTurnIsNotAbsentW6(t *testing.T) {
 	for born := 22500 * time.Millisecond; born < 28*time.Second; born += time.Second {
 		t.Run(fmt.Sprint("second copy at ", born), func(t *testing.T) {

@@ -187,7 +187,8 @@ func newModel(t *testing.T, lanes ...[]string) model {
 	var sends []txn.Op
 	for lane, payloads := range lanes {
 		for index, payload := range payloads {
-			calls[[2]uint64{uint64(lane), uint64(index + 1)}] = &modelCall{payload: payload, decided: make(chan struct{})}
+			place := [2]uint64{uint64(lane), uint64(index + 1)}
+			calls[place] = &modelCall{payload: payload, decided: make(chan struct{})}
 			sends = append(sends, txn.Op{
 				Kind: txn.Send, Service: "echo", Key: fmt.Sprint(lane, "/", index), Peer: txn.AddressOf("b/worker"),
 				Lane: uint8(lane), Timeout: 24 * time.Hour, Body: []byte(payload),
