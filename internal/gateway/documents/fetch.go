@@ -159,7 +159,7 @@ func (f *fetch) leave(ctx context.Context) {
 	case f.head.Manifest == nil || f.shelf.checkNotErased(ctx, f.head.copyName) != nil:
 	case f.whole:
 		if record, err := f.record(ctx, f.head.copyName); err == nil && f.mayStray(record) {
-			_ = f.reportStray(ctx, &f.head, f.want.Peer)
+			_ = f.reportStray(ctx, f.head.copyName, f.head.Size, f.want.Peer)
 		}
 	case !f.sealed:
 		_, _ = f.dropTransfer(ctx, f.head.copyName, f.head.folder)
@@ -213,9 +213,11 @@ func (f *fetch) chooseFolder(ctx context.Context) error {
 	if err == nil && f.head.folder != home {
 		err = f.shelf.index(ctx, f.head.copyName, f.head.folder)
 	}
-	if err == nil {
-		err = f.shelf.markTransfer(ctx, &f.head, f.want.Peer)
-	}
+	return f.untaken(err)
+}
+
+// untaken explains a failure to write, if there is one.
+func (f *fetch) untaken(err error) error {
 	if err != nil {
 		return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)
 	}
@@ -275,8 +277,13 @@ func (f *fetch) take(
 		if errOpen != nil || err != nil || manifest.Size != f.want.Size {
 			return errFalse
 		}
-		f.head.Manifest = manifest
-		return nil
+		if f.head.Manifest == nil && !f.sealed {
+			err = f.shelf.markTransfer(ctx, f.head.copyName, f.head.folder, manifest.Size, f.want.Peer)
+		}
+		if err == nil {
+			f.head.Manifest = manifest
+		}
+		return f.untaken(err)
 	}
 	kept := append(spare.Get(len(sealed))[:0], sealed...)
 	storing.Go(func() error {
@@ -285,8 +292,7 @@ func (f *fetch) take(
 			return errFalse
 		}
 		if err := f.shelf.putPart(ctx, f.head.partName(number-1), part); err != nil {
-			// The store's client may still be reading the buffer.
-			return fmt.Errorf("the store of %s does not take it: %w", f.Ledger, err)
+			return f.untaken(err) // The store's client may still be reading the buffer.
 		}
 		f.moved.WithLabelValues("fetched").Add(float64(len(part)))
 		spare.Put(kept)

@@ -25,27 +25,32 @@ func TestA5AnErasureFindsPartsThatABackupHasWithNoRecord(t *testing.T) {
 	openbug.Shows(t, "An erasure misses parts that a backup has with no head and no record", wrong)
 }
 
-// sweepLateDocument has a gateway end between a document's head and its word to the ledger.
-func sweepLateDocument(t *testing.T, rules uint32) (*rig, document.ID) {
+// sweepLateDocument has a gateway end after a document's seal, or after its head, and before its word to the ledger.
+func sweepLateDocument(t *testing.T, rules uint32, withHead bool) (*rig, document.ID) {
 	r := newRig(t, t.TempDir())
 	r.ledger.rules = rules
 	h := head{Manifest: &document.Manifest{Size: 1, Parts: make([]document.Hash, 1)}}
 	h.copyName, h.folder = copyName{"echo", h.ID()}, h.ID().String()
-	r.must(errors.Join(r.shelf.markTransfer(t.Context(), &h, "bank"), r.shelf.seal(t.Context(), &h),
-		r.shelf.writeHead(t.Context(), &h)))
+	r.must(errors.Join(r.shelf.markTransfer(t.Context(), h.copyName, h.folder, h.Size, "bank"),
+		r.shelf.seal(t.Context(), &h)))
+	if withHead {
+		r.must(r.shelf.writeHead(t.Context(), &h))
+	}
 	r.age()
 	r.sweep()
 	return r, h.id
 }
 
 func TestADocumentThatComesAsItsCallEndsIsNotBarred(t *testing.T) {
-	r, id := sweepLateDocument(t, txn.StrayRules)
-	told := r.ledger.strays
-	if len(r.ledger.log) > 0 || len(told) != 1 || told[0].Index != 1 || string(told[0].Body) != string(id[:])+"bank" {
-		t.Errorf("the ledger has the erasures %v, and the strays %v", r.ledger.log, told)
+	for _, withHead := range []bool{true, false} {
+		r, id := sweepLateDocument(t, txn.StrayRules, withHead)
+		told := r.ledger.strays
+		if len(r.ledger.log) > 0 || len(told) != 1 || told[0].Index != 1 || string(told[0].Body) != string(id[:])+"bank" {
+			t.Errorf("with a head: %v. The ledger has the erasures %v, and the strays %v", withHead, r.ledger.log, told)
+		}
 	}
 	var wrong error
-	if r, _ = sweepLateDocument(t, txn.StrayRules-1); len(r.ledger.log) > 0 {
+	if r, _ := sweepLateDocument(t, txn.StrayRules-1, true); len(r.ledger.log) > 0 {
 		wrong = errors.New("the ledger has erased it")
 	}
 	openbug.Shows(t, "Under rules 7, a document that becomes whole just as its call ends is barred a day later", wrong)
