@@ -2,10 +2,12 @@ package documents_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/document"
 )
 
@@ -114,4 +117,41 @@ func TestAVoteWithDocumentsUnderRulesThatHaveNoneFailsAlone(t *testing.T) {
 		t.Fatalf("the call has ended as %v", status)
 	}
 	w.expectEnd(client.Call{From: "echo", To: "customs/desk"}, 0, "")
+}
+
+func TestAVoteThatTheStoreCannotVouchForCutsNoSlowVoteShort(t *testing.T) {
+	t.Parallel()
+	w := start(t, nil)
+	terms, err := w.customs.Upload(w.Ctx, client.Document{Service: "desk", Content: bytes.NewReader(random(100))})
+	w.Must(err)
+	w.Must(os.Rename(w.store("customs"), w.store("away")))
+	ctx, stop := context.WithCancel(w.Ctx)
+	var working sync.WaitGroup
+	defer working.Wait()
+	defer stop()
+	var voted atomic.Bool
+	var cuts atomic.Int64
+	working.Go(func() {
+		_ = w.customs.Work(ctx, client.Worker{
+			Service: "desk", Concurrency: 4,
+			Commit: func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil },
+			Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+				if run.Pair.Lane == 0 {
+					voted.Store(true)
+					return []client.Vote{{Attachments: []*client.Attachment{terms}}}, nil
+				} else if !wake.Sleep(ctx, 14*time.Second) {
+					cuts.Add(1)
+					return nil, ctx.Err()
+				}
+				return []client.Vote{{}}, nil
+			},
+		})
+	})
+	_, err = w.port.Send(w.Ctx, client.Call{From: "echo", To: "customs/desk", Timeout: time.Hour})
+	w.Must(err)
+	w.Until("the worker has voted", voted.Load)
+	w.expectEnd(client.Call{From: "echo", To: "customs/desk", Lane: 1, Timeout: 90 * time.Second}, 0, "")
+	if cuts.Load() > 2 {
+		t.Errorf("the slow vote was cut short %d times", cuts.Load())
+	}
 }

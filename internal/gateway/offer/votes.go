@@ -28,11 +28,6 @@ const workerContract = "worker"
 // ballotBytes is where a Ballot takes no further vote, so that it does not hold up the operations of others.
 const ballotBytes = 64 << 10
 
-// longestVouch is how long a vote is kept while the store cannot tell whether it has the vote's documents. A refusal
-// ends the worker's stream, with the runs of every other pair. But only that takes the worker to another gateway, whose
-// store may be sound.
-const longestVouch = 10 * time.Second
-
 // Worker returns a service that a worker serves, and that the request's token covers.
 func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
 	service, failure := srv.gateway.Registered(ctx, name)
@@ -302,12 +297,9 @@ func (srv *Server) castEach(
 		var left []submit.Entry
 		var pause time.Duration
 		refused, replies := srv.gateway.Submit(ctx, entries)
-		patient := time.Since(began) < longestVouch && ctx.Err() == nil
-		kept := func(e *submit.Entry) bool {
-			return e.Failure != nil && e.Op.Attached() != nil && e.Op.Kind != txn.Complete && patient
-		}
+		kept := make([]bool, len(entries))
 		for i := range entries {
-			if kept(&entries[i]) {
+			if kept[i] = ctx.Err() == nil && srv.keeps(&entries[i], began); kept[i] {
 				refused--
 			}
 		}
@@ -316,7 +308,7 @@ func (srv *Server) castEach(
 		}
 		for i, r := range replies() {
 			switch {
-			case kept(&entries[i]):
+			case kept[i]:
 				pause = time.Duration(max(r.Failure.GetRetryAfterMs(), 100)) * time.Millisecond
 				places[len(left)], left = places[i], append(left, submit.Entry{Op: entries[i].Op})
 			case r.Code == event.TooLate || r.Code == event.NotFound:
