@@ -81,8 +81,9 @@ func (l *fakeLedger) erase(id document.ID) {
 // hooked lets a test fail or delay a store's changes, and set its clock.
 type hooked struct {
 	blob.Place
-	before func(verb, name string) error
-	behind time.Duration
+	before  func(verb, name string) error
+	reading func(name string)
+	behind  time.Duration
 }
 
 func (h *hooked) Put(ctx context.Context, name string, content []byte) error {
@@ -90,6 +91,13 @@ func (h *hooked) Put(ctx context.Context, name string, content []byte) error {
 		return err
 	}
 	return h.Place.Put(ctx, name, content)
+}
+
+func (h *hooked) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+	if h.reading != nil {
+		h.reading(name)
+	}
+	return h.Place.Get(ctx, name, buffer)
 }
 
 func (h *hooked) Destroy(ctx context.Context, folder string) error {

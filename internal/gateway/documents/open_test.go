@@ -56,14 +56,24 @@ func TestADocumentThatComesAsItsCallEndsIsNotBarred(t *testing.T) {
 	openbug.Shows(t, "Under rules 7, a document that becomes whole just as its call ends is barred a day later", wrong)
 }
 
-func TestA2NoCallIsSavedWithAPartThatHasDecayed(t *testing.T) {
+// vouchForDecayed has a part decay some time after it was written.
+func vouchForDecayed(t *testing.T, after time.Duration) error {
 	r := newRig(t, t.TempDir())
 	u := r.upload()
 	r.must(os.WriteFile(filepath.Join(r.dir, "port", u.partName(0)), make([]byte, u.Size), 0o600))
-	r.must(os.Chtimes(filepath.Join(r.dir, "port", u.partName(0)), time.Time{}, time.Now().Add(-time.Hour)))
-	size, err := r.shelf.soundSize(t.Context(), u.copyName)
+	r.must(os.Chtimes(filepath.Join(r.dir, "port", u.partName(0)), time.Time{}, time.Now().Add(-after)))
+	r.must(os.Chtimes(filepath.Join(r.dir, "port", u.folderName(), headName), time.Time{}, time.Now()))
+	size, err := r.shelf.soundSize(t.Context(), u.copyName, func() {})
 	if r.must(err); size > 0 {
-		err = errors.New("the gateway vouches for it")
+		return errors.New("the gateway vouches for it")
 	}
-	openbug.Shows(t, "The first call with a document that has decayed is saved", err)
+	return nil
+}
+
+func TestA2NoCallIsSavedWithAPartThatHasDecayed(t *testing.T) {
+	if err := vouchForDecayed(t, time.Hour); err != nil {
+		t.Error(err)
+	}
+	wrong := vouchForDecayed(t, time.Second)
+	openbug.Shows(t, "The first call with a document that has only just decayed is saved", wrong)
 }

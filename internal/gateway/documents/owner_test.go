@@ -85,7 +85,7 @@ func TestAServicesFolderMayBeALink(t *testing.T) {
 	u, folder, disk := r.upload(), filepath.Join(r.dir, "port", "echo"), filepath.Join(t.TempDir(), "echo")
 	r.must(errors.Join(os.Rename(folder, disk), os.Symlink(disk, folder)))
 	for _, each := range []*upload{u, r.upload()} {
-		if size, err := r.shelf.soundSize(t.Context(), each.copyName); size != each.Size {
+		if size, err := r.shelf.soundSize(t.Context(), each.copyName, func() {}); size != each.Size {
 			t.Errorf("the document has %d bytes: %v", size, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -40,10 +41,12 @@ type shelf struct {
 	// checks bounds the parts that are being read only to be checked.
 	checks        *semaphore.Weighted
 	reads, writes *pace
+	// reread has the copyName of each old document that a look-up has lately found sound.
+	reread *sync.Map
 }
 
 func newShelf(store blob.Store) shelf {
-	return shelf{store, semaphore.NewWeighted(4 * partsAtOnce), newPace(), newPace()}
+	return shelf{store, semaphore.NewWeighted(4 * partsAtOnce), newPace(), newPace(), new(sync.Map)}
 }
 
 const headName, doubtPrefix = "head", "doubt."

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,8 @@ const (
 	maxLookups, lookupsAtOnce = 1 << 14, 128
 	// lateAnswerLasts is how long the answer of a look-up that a call could not wait for is kept for the next attempt.
 	lateAnswerLasts = 5 * time.Second
+	// soundFor is how long a part is taken not to decay after it was written, or read for a look-up.
+	soundFor = 10 * time.Minute
 )
 
 // lookups are the checks of documents that are in progress for operations.
@@ -41,6 +44,8 @@ type lookups struct {
 type lookup struct {
 	began time.Time
 	done  chan struct{}
+	// reading says that the store has answered, and that parts are being read.
+	reading atomic.Bool
 	// size is zero if the store lacks the document.
 	size uint64
 	err  error
@@ -48,6 +53,7 @@ type lookup struct {
 
 var (
 	errSlowStore = errors.New("it is slow to answer")
+	errReading   = errors.New("its parts are being checked")
 	errOnItsWay  = errors.New("the document is on its way")
 )
 
@@ -77,8 +83,12 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 		defer close(l.done)
 		ctx := context.Background()
 		_ = all.turns.Acquire(ctx, 1) // That context never ends.
-		l.size, l.err = k.sizeToVouch(ctx, name)
-		if all.turns.Release(1); l.err == nil && time.Since(l.began) > sharedWait {
+		yield := sync.OnceFunc(func() { all.turns.Release(1) })
+		l.size, l.err = k.sizeToVouch(ctx, name, func() {
+			l.reading.Store(true)
+			yield()
+		})
+		if yield(); l.err == nil && time.Since(l.began) > sharedWait {
 			time.AfterFunc(lateAnswerLasts, forget)
 		} else {
 			forget()
@@ -88,8 +98,8 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 }
 
 // sizeToVouch is zero for a document that the store lacks or has damaged.
-func (k *Keeper) sizeToVouch(ctx context.Context, name copyName) (uint64, error) {
-	size, err := k.shelf.soundSize(ctx, name)
+func (k *Keeper) sizeToVouch(ctx context.Context, name copyName, reading func()) (uint64, error) {
+	size, err := k.shelf.soundSize(ctx, name, reading)
 	if size > 0 || err != nil || k.gateway.Registry().InForce().Rules >= registry.GuardedRules {
 		return size, err
 	}
@@ -100,12 +110,12 @@ func (k *Keeper) sizeToVouch(ctx context.Context, name copyName) (uint64, error)
 	} else if record.Wanted {
 		return 0, errOnItsWay
 	}
-	return k.shelf.soundSize(ctx, name)
+	return k.shelf.soundSize(ctx, name, reading)
 }
 
 // soundSize is zero unless the store has every part now. Each was checked before the head was written, so only those
-// that have been written or doubted since are read.
-func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
+// that have been written or doubted since are read, and those that may have decayed. It calls reading before that.
+func (s shelf) soundSize(ctx context.Context, name copyName, reading func()) (uint64, error) {
 	var objects []blob.Object
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
@@ -133,14 +143,34 @@ func (s shelf) soundSize(ctx context.Context, name copyName) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	missing, written := h.survey(partsIn(objects), checked)
-	if len(missing) == 0 {
-		missing, err = s.damaged(ctx, &h, slices.Compact(slices.Sorted(slices.Values(append(written, doubted...)))))
+	stored := partsIn(objects)
+	missing, written := h.survey(stored, checked)
+	aged := s.aged(&h, stored)
+	if unsure := slices.Concat(written, doubted, aged); len(missing) == 0 && len(unsure) > 0 {
+		reading()
+		missing, err = s.damaged(ctx, &h, slices.Compact(slices.Sorted(slices.Values(unsure))))
 	}
 	if err != nil || len(missing) > 0 {
 		return 0, err
 	}
+	if len(aged) > 0 {
+		s.reread.Store(name, true)
+		time.AfterFunc(soundFor, func() { s.reread.Delete(name) })
+	}
 	return h.Size, nil
+}
+
+// aged returns the positions of the parts that may have decayed unseen.
+func (s shelf) aged(h *head, stored map[storedPart]blob.Object) (positions []int) {
+	if _, lately := s.reread.Load(h.copyName); lately {
+		return nil
+	}
+	for position, hash := range h.Parts {
+		if time.Since(stored[storedPart{position, hash}].Written) > soundFor {
+			positions = append(positions, position)
+		}
+	}
+	return positions
 }
 
 func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) {
@@ -153,8 +183,11 @@ func (l *lookup) await(ctx context.Context, wait time.Duration) (uint64, error) 
 	case <-l.done:
 		return l.size, l.err
 	default:
-		return 0, errSlowStore
 	}
+	if l.reading.Load() {
+		return 0, errReading
+	}
+	return 0, errSlowStore
 }
 
 // Company says what comes to a gateway with some operations, and would suffer with them.
@@ -208,7 +241,7 @@ func (k *Keeper) Vouch(ctx context.Context, entries []submit.Entry, company Comp
 		}
 		// A failure may be this gateway's alone, and clients turn to another only from one that is unavailable.
 		why := ferryv1.Cause_CAUSE_UNAVAILABLE
-		if company == Newcomer || errors.Is(err, errOnItsWay) ||
+		if company == Newcomer || errors.Is(err, errOnItsWay) || errors.Is(err, errReading) ||
 			errors.Is(err, errSlowStore) && time.Since(c.began) < loneWait {
 			why = ferryv1.Cause_CAUSE_BACKPRESSURE
 		}
