@@ -7,6 +7,6 @@ A tester, a model, had a service list one document twice. In a vote, that made e
 **Fix.** The client names each of a result's documents once. A vote whose list is wrong in another way fails its own call, which also voids the later votes that counted on it. A refusal would not.
 Completions and cancels have no order, so after a failure they all go again.
 
-**Left.** Under rules 6, which have no documents, a vote that names one still ends its worker.
+**Later.** Under rules 6, which have no documents, a vote that named one still ended its worker. The gateway now casts it as a result that is too large, which fails its call. It first asks whether the ledger has been upgraded meanwhile.
 
-**Tests.** `TestAVoteWithABadListOfDocumentsFailsAlone` and `TestACompletionThatTheLedgerRefusesHoldsUpNoOther`.
+**Tests.** `TestAVoteWithABadListOfDocumentsFailsAlone`, `TestAVoteWithDocumentsUnderRulesThatHaveNoneFailsAlone` and `TestACompletionThatTheLedgerRefusesHoldsUpNoOther`.

@@ -13,6 +13,6 @@ An independent tester, a model, let calls expire just after their documents had 
 
 **Fix.** The gateway whose word comes too late says `Strayed`, with the sender and the size. The folder's mark has the sender too, so the sweep says it if that gateway has ended. A later call with the document needs no room.
 
-**Cost.** No verdict names it. A service that erases by its verdicts and has no period keeps it, unless the caller sends it again. A peer can pass its quota by what was admitted before the word came. A gateway that ends between the seal and the head still leaves a folder for the sweep to erase.
+**Cost.** No verdict names it. A service that erases by its verdicts and has no period keeps it, unless the caller sends it again. A peer can pass its quota by what was admitted before the word came. A gateway that ended between the seal and the head was [mended later](transfer-with-no-head-is-barred.md).
 
 **Tests.** `TestA3ADocumentThatComesAsItsCallEndsIsChargedAndNotBarred` and `TestADocumentThatComesAsItsCallEndsIsNotBarred`.
