@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -104,6 +105,11 @@ func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) 
 	}
 	entries := appendSends(nil, grantOf(ctx), req.Calls...)
 	req.Calls = nil // Payloads count against the limits only as batches, so the wait must not keep them.
+	if slices.ContainsFunc(entries, func(e submit.Entry) bool { return e.Op.Peer != entries[0].Op.Peer }) {
+		for i := range entries {
+			entries[i].Tied = true
+		}
+	}
 	return batchResponse(g.awaitCalls(ctx, entries)), nil
 }
 
@@ -112,8 +118,10 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 	e := submit.Entry{Op: txn.Op{Kind: kind, Key: key}}
 	e.Op.Service, e.Failure = grantOf(ctx).service(service)
 	e.Check(0)
+	// The call may be saved just behind its cancel, in the same block.
+	held := g.submitter.Holds(e.Op.Service, key)
 	r := g.await(ctx, e)[0]
-	if failure := g.failureOfChange(r, e.Op.Service, key); failure != nil {
+	if failure := failureOfChange(r, held || g.submitter.Holds(e.Op.Service, key)); failure != nil {
 		return nil, 0, cause.ErrorForKey(failure, key)
 	}
 	status, height, failure := g.lookup(ctx, &ledgerv1.CallRef{Service: e.Op.Service, Key: key}, r.Height)
@@ -128,16 +136,16 @@ func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string
 	return status, height, nil
 }
 
-// failureOfChange returns nil if the call's record is the answer.
-func (g *gateway) failureOfChange(r submit.Reply, service, key string) *ferryv1.Failure {
+// failureOfChange returns nil if the call's record is the answer. held says that this gateway had it meanwhile.
+func failureOfChange(r submit.Reply, held bool) *ferryv1.Failure {
 	switch {
 	// A repeated or late cancel is no error: the record tells how the call stands.
 	// Nor is a forgotten key, if the history has its call.
 	case r.Code == event.TooLate, r.Code == event.Forgotten:
 		return nil
-	case r.Code == event.NotFound && g.submitter.Holds(service, key):
+	case r.Code == event.NotFound && held:
 		return cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, waitsRetry,
-			"the call still waits unsaved at this gateway; cancel it again, or withdraw its key")
+			"the call was still waiting unsaved at this gateway; cancel it again, or withdraw its key")
 	default:
 		return r.Failure
 	}

@@ -221,6 +221,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
 		group.Go(func() error { g.followUnheard(running); return nil })
+		group.Go(func() error { g.askAboutLines(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
 		group.Go(func() error { g.documents.Run(running); return nil })
 		return g.followToEnd(running, quiet)

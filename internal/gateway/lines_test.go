@@ -56,10 +56,13 @@ func TestCallsInLineForAPeerLeaveTheirTokenItsRequestsP5(t *testing.T) {
 
 func TestACancelThatPassesItsCallInLineMayBeSentAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, _ := withALine(t)
-		never := &ferryv1.Failure{Retry: ferryv1.Retry_RETRY_NEVER}
-		for key, want := range map[string]ferryv1.Retry{"99": ferryv1.Retry_RETRY_SAME_KEY, "other": never.Retry} {
-			got := g.failureOfChange(submit.Reply{Code: event.NotFound, Failure: never}, "echo", key)
+		g, ctx := withALine(t)
+		follower := callTo("dead", 100)
+		follower.After = "99"
+		g.submitter.Add(submit.NewMailbox(&grantOf(ctx).held), 0, appendSends(nil, grantOf(ctx), follower))
+		never, again := &ferryv1.Failure{Retry: ferryv1.Retry_RETRY_NEVER}, ferryv1.Retry_RETRY_SAME_KEY
+		for key, want := range map[string]ferryv1.Retry{"99": again, "100": again, "other": never.Retry} {
+			got := failureOfChange(submit.Reply{Code: event.NotFound, Failure: never}, g.submitter.Holds("echo", key))
 			if got.GetRetry() != want {
 				t.Errorf("the cancel of key %s gets %v", key, got)
 			}

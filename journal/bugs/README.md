@@ -107,6 +107,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [calls-without-long-places-block-others](calls-without-long-places-block-others.md): Calls that were saved without long places blocked others.
+- [cancel-denies-a-call-in-line](cancel-denies-a-call-in-line.md): `Cancel` said `NOT_FOUND` of a call that left its line into the same block.
 - [cancel-ends-an-overdue-call](cancel-ends-an-overdue-call.md): A cancel ran Abandon again for an overdue call.
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
@@ -175,6 +176,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [dead-ledger-takes-all-summonses](dead-ledger-takes-all-summonses.md): One dead peer took every summons.
 - [dead-leg-holds-up-a-sound-pair](dead-leg-holds-up-a-sound-pair.md): A deal with a dead leg held up calls to a sound ledger.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [dead-peer-holds-back-a-batch](dead-peer-holds-back-a-batch.md): A `CallBatch` got no answer for 30 s if one of its calls stood in line.
 - [dead-peers-lines-fill-the-share](dead-peers-lines-fill-the-share.md): The lines for dead peers filled a service's share.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
@@ -388,6 +390,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
 - [liars-legs-expire-deals-between-honest-ledgers](liars-legs-expire-deals-between-honest-ledgers.md): A liar's legs made deals between honest ledgers expire.
+- [line-hides-the-ledgers-answer](line-hides-the-ledgers-answer.md): A call to a peer that was down and suspended got `BACKPRESSURE` for ever.
 - [lines-with-deals-never-drain](lines-with-deals-never-drain.md): Lines that shared deals never drained.
 - [listing-misses-settled-call](listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-a-deals-other-legs](listing-omits-a-deals-other-legs.md): A source's listing left out a deal's later legs.

@@ -66,6 +66,10 @@ type ticket struct {
 	size, weight int
 	// entered says that its flows count it, which they do not while it is in line.
 	entered bool
+	// tied is its entry's.
+	tied bool
+	// loose is the place of a call that has a key, and that no resend can join.
+	loose uint64
 }
 
 // A way is the flows that a call or a leg passes beyond its own ledger.
@@ -95,6 +99,8 @@ type admission struct {
 	held     Usage
 	services map[string]*Usage
 	resends  resends
+	// loose counts the other calls that are held, by their places.
+	loose map[uint64]int
 	// ledger is the flow of the held operations that are in no line, and peers has that of the calls to each peer.
 	ledger flow
 	peers  map[string]*peerFlow
@@ -107,7 +113,7 @@ type admission struct {
 func newAdmission(limits Limits) admission {
 	return admission{
 		limits: limits, resends: resends{}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
-		refusals: map[*flow]*ferryv1.Failure{},
+		refusals: map[*flow]*ferryv1.Failure{}, loose: map[uint64]int{},
 		lines:    lines{byEnd: map[lineEnds][]*callLine{}, byPair: map[linePair]*callLine{}},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
@@ -181,7 +187,7 @@ func (a *admission) admit(
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, 1)
 	}
-	if t.held = a.resends.hold(op, t); waits {
+	if a.hold(op, t); waits {
 		a.line(op, t, now)
 	} else {
 		a.enter(t, now)
@@ -227,7 +233,8 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, waits bool, now time.Tim
 				continue
 			}
 			f.noteTimeout(timeoutOf(op), now)
-			if waits && f.refuses(t.service, f.open+f.inLine, f.inLine, false, now) > 0 {
+			if waits && (f.refuses(t.service, f.open+f.inLine, f.inLine, false, now) > 0 ||
+				t.tied && a.standsStill(w, now)) {
 				return a.backedUp(f, w.peer, to)
 			}
 		}
@@ -290,7 +297,7 @@ func (a *admission) release(t *ticket, r *Reply) {
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, -1)
 	}
-	a.resends.answer(t.held, *r)
+	a.unhold(t, r)
 	if !t.entered {
 		return
 	}

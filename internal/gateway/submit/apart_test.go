@@ -1,13 +1,11 @@
 package submit
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -137,9 +135,29 @@ func TestAResendOfASavedCallReachesItsLedgerInAnOutageR7(t *testing.T) {
 	}
 	m.release(&m.held[0].ticket, &Reply{Code: event.Saved})
 	m.take(call)
-	var wrong error
-	if m.pass(5 * time.Second); len(m.held) == 1 {
-		wrong = errors.New("the resend still waits for room that it does not need")
+	m.pass(5 * time.Second)
+	standing := m.lines.firstUnasked(10, m.now)
+	if len(m.held) != 1 || len(standing) != 1 || standing[0].Key != "k" {
+		t.Fatalf("the ledger is to be read for %v", standing)
 	}
-	openbug.Shows(t, "A resend of a saved call waits like a new call", wrong)
+	if m.asked(standing, []bool{true}, m.now, m.hold); len(m.held) != 2 || len(m.lines.unasked) != 0 {
+		t.Error("the resend still waits for room that it does not need")
+	}
+}
+
+func TestATiedCallWaitsOnlyForALineThatMovesP5(t *testing.T) {
+	for room, refused := range map[int]int{0: 1, 10: 0} {
+		m := newModel(t)
+		m.peerRoom, m.timeout = room, 50*time.Second
+		m.offer("busy", "bank", 200)
+		op := &txn.Op{Kind: txn.Send, Service: "busy", Peer: contract.Address{Ledger: "bank"}, Timeout: m.timeout}
+		tied := m.ticketFor(op, m.box, 0)
+		tied.tied = true
+		if waits, _ := m.admit(op, &tied, maxBatchBytes, m.now); !waits {
+			t.Fatal("the call is in no line")
+		}
+		if m.run(10, 0); m.refused["busy"] != refused {
+			t.Errorf("with a peer that passes %d a second, %d calls were refused", room, m.refused["busy"])
+		}
+	}
 }

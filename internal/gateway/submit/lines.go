@@ -20,6 +20,8 @@ type lines struct {
 	byEnd  map[lineEnds][]*callLine
 	byPair map[linePair]*callLine
 	due    deadlines
+	// unasked has the calls about which the ledger has not been read.
+	unasked waiters
 }
 
 type lineEnds struct {
@@ -49,8 +51,9 @@ type callLine struct {
 type waiter struct {
 	op txn.Op
 	ticket
-	since, until time.Time
-	lines        []*callLine
+	// It is next looked at when until has passed, and refused then if end has too.
+	since, until, end time.Time
+	lines             []*callLine
 	// place is its index in the deadlines.
 	place int
 	// kind is the same for calls that have the same callees.
@@ -165,6 +168,9 @@ func (a *admission) mustWait(op *txn.Op, t *ticket, now time.Time) bool {
 
 // lacksRoom returns the flow that does, or nil.
 func (w way) lacksRoom(call request, now time.Time) *remoteFlow {
+	if now.Before(w.peer.closedUntil) {
+		return nil
+	}
 	for _, f := range w.flows() {
 		if !f.hasRoom(call, now) {
 			return f
@@ -179,7 +185,8 @@ func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
 	if a.unheard.calleeOf(op) != "" {
 		patience = unheardPatience
 	}
-	w := &waiter{op: *op, ticket: *t, since: now, until: now.Add(max(timeoutOf(op), patience))}
+	w := &waiter{op: *op, ticket: *t, since: now, end: now.Add(max(timeoutOf(op), patience))}
+	a.lookAgain(w, now)
 	for to := range op.Callees {
 		w.kind += maphash.Comparable(hashSeed, to)
 	}
@@ -198,7 +205,25 @@ func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
 		}
 	}
 	heap.Push(&a.lines.due, w)
+	a.lines.unasked = append(a.lines.unasked, w)
 	a.count(w, 1)
+}
+
+// lookAgain says when a call may next be refused for its wait.
+func (a *admission) lookAgain(w *waiter, now time.Time) {
+	if w.until = now.Add(a.limits.tolerated()); !w.tied || w.until.After(w.end) {
+		w.until = w.end
+	}
+}
+
+// standsStill reports whether a flow of the way has had calls open for a long wait, and passed none.
+func (a *admission) standsStill(w way, now time.Time) bool {
+	for _, f := range w.flows() {
+		if f != nil && min(f.ages.age(now), now.Sub(f.moved)) > a.limits.longWait() {
+			return now.After(w.peer.closedUntil)
+		}
+	}
+	return false
 }
 
 // FirstLine returns the first of the entries' peers for which calls wait in line, or "".

@@ -12,6 +12,8 @@ import (
 // A peerFlow is the calls to one peer.
 type peerFlow struct {
 	remoteFlow
+	// Until closedUntil the ledger is taken to save no call to it.
+	closedUntil time.Time
 	// callees has the workers and slow services that the peer counts apart, which must not hold up the others (P5).
 	callees map[string]*remoteFlow
 	// inLineFor counts the calls in line for each service, and bytesInLine is the size of them all.

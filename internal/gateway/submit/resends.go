@@ -79,12 +79,30 @@ func (r resends) hold(op *txn.Op, t *ticket) *heldCall {
 	return held
 }
 
-// Holds reports whether a call waits for its block or in line. It knows none that must follow another.
+// hold notes a call's key until unhold.
+func (a *admission) hold(op *txn.Op, t *ticket) {
+	if t.held = a.resends.hold(op, t); t.held == nil && op.Kind == txn.Send && op.Key != "" {
+		t.loose = placeOf(op)
+		a.loose[t.loose]++
+	}
+}
+
+func (a *admission) unhold(t *ticket, r *Reply) {
+	a.resends.answer(t.held, *r)
+	if t.loose == 0 {
+		return
+	}
+	if a.loose[t.loose]--; a.loose[t.loose] == 0 {
+		delete(a.loose, t.loose)
+	}
+}
+
+// Holds reports whether a call waits for its block or in line.
 func (s *Submitter) Holds(service, key string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held := s.admission.resends[placeOf(&txn.Op{Service: service, Key: key})]
-	return held != nil && held.key == key
+	place := placeOf(&txn.Op{Service: service, Key: key})
+	return s.admission.resends[place] != nil || s.admission.loose[place] > 0
 }
 
 // answer gives a call's reply to its resends, which saved nothing themselves.

@@ -55,6 +55,8 @@ type Submitter struct {
 	// prompted is raised when the ledger's node has changed, and taken has a value when batches await Confirm.
 	prompted wake.Signal
 	taken    chan handover
+	// lined is raised when a call joins a line.
+	lined wake.Signal
 	// Only Run uses these. roundTrip is the longest of the recent submissions'.
 	spare     []txn.Op
 	roundTrip time.Duration
@@ -77,7 +79,7 @@ type Submitter struct {
 func New(cfg Config) *Submitter {
 	s := &Submitter{
 		cfg: cfg, alarm: time.NewTimer(0), prompted: wake.NewSignal(), taken: make(chan handover, 1),
-		admission: newAdmission(cfg.Limits), queue: queue{limits: cfg.Limits},
+		admission: newAdmission(cfg.Limits), queue: queue{limits: cfg.Limits}, lined: wake.NewSignal(),
 	}
 	s.metrics = newMetrics(s)
 	s.newSession()
@@ -128,6 +130,8 @@ func (s *Submitter) AppHold(now time.Time) time.Duration {
 type Entry struct {
 	Op      txn.Op
 	Failure *ferryv1.Failure
+	// Tied says that the answers of calls to other callees wait for this one's, so it waits for no line that stands.
+	Tied bool
 }
 
 // Callees yields those of an entry that is not refused.
@@ -155,12 +159,15 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 			if t = a.ticketFor(op, box, position); a.outage == nil && a.resends.join(op, &t) {
 				continue
 			}
+			t.tied = entries[i].Tied
 			waits, failure = a.admit(op, &t, s.batchBytes, now)
 		}
 		if failure != nil {
 			refusals = append(refusals, Reply{Position: position, Failure: failure})
 		} else if !waits {
 			q.add(op, t, now)
+		} else {
+			wake.Raise(s.lined)
 		}
 	}
 	if !hadLines && len(a.lines.ring) > 0 {
@@ -187,6 +194,10 @@ func (s *Submitter) noteHeld(wasEmpty bool, now time.Time) {
 	}
 }
 
+func (s *Submitter) queuing(now time.Time) letting {
+	return func(op *txn.Op, t ticket) { s.queue.add(op, t, now) }
+}
+
 // turnLines queues the calls that have got room at their peers, and refuses those that will get none in time.
 func (s *Submitter) turnLines(now time.Time) {
 	if len(s.admission.lines.ring) == 0 {
@@ -194,7 +205,7 @@ func (s *Submitter) turnLines(now time.Time) {
 	}
 	wasEmpty := len(s.queue.holding.ops) == 0
 	refuse := func(t *ticket, failure *ferryv1.Failure) { s.fail([]ticket{*t}, failure, s.metrics.refusedByGateway) }
-	s.admission.turn(now, func(op *txn.Op, t ticket) { s.queue.add(op, t, now) }, refuse)
+	s.admission.turn(now, s.queuing(now), refuse)
 	s.admission.shedLines(now, refuse)
 	s.noteHeld(wasEmpty, now)
 }

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 	"time"
 
@@ -29,12 +30,21 @@ func (ls *lines) next() *callLine {
 	return lanes[0]
 }
 
+// letting takes a call that has left its lines for the ledger.
+type letting = func(*txn.Op, ticket)
+
 // turn lets the calls go that have room now, and refuses those that have waited for too long, wherever they stand.
-func (a *admission) turn(now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure)) {
+func (a *admission) turn(now time.Time, let letting, refuse func(*ticket, *ferryv1.Failure)) {
 	a.advance(now, let, refuse)
 	waiting := len(a.lines.due)
 	for len(a.lines.due) > 0 && now.After(a.lines.due[0].until) {
 		w := a.lines.due[0]
+		stands := func(l *callLine) bool { return a.standsStill(l.way(), now) }
+		if !now.After(w.end) && !slices.ContainsFunc(w.lines, stands) {
+			a.lookAgain(w, now)
+			heap.Fix(&a.lines.due, 0)
+			continue
+		}
 		full, at := a.obstacle(w, w.lines[0], now)
 		refusal := cmp.Or(a.unheard.refusal(&w.op, now.Sub(w.since), now),
 			a.backedUp(cmp.Or(full, &at.peer.remoteFlow), at.peer, at.callee))
@@ -44,10 +54,19 @@ func (a *admission) turn(now time.Time, let func(*txn.Op, ticket), refuse func(*
 	if len(a.lines.due) < waiting {
 		a.advance(now, let, refuse)
 	}
+	a.lines.unasked.first()
+}
+
+// send lets a call go from wherever it stands.
+func (a *admission) send(w *waiter, now time.Time, let letting) {
+	op := a.leave(w)
+	a.route(&op, &w.ticket)
+	a.enter(&w.ticket, now)
+	let(&op, w.ticket)
 }
 
 // advance ends only when no line can move.
-func (a *admission) advance(now time.Time, let func(*txn.Op, ticket), refuse func(*ticket, *ferryv1.Failure)) {
+func (a *admission) advance(now time.Time, let letting, refuse func(*ticket, *ferryv1.Failure)) {
 	// A line that moves goes to the back. The others keep their order, ahead of it.
 	var standing []*callLine
 	for len(a.lines.ring) > 0 {
@@ -59,10 +78,7 @@ func (a *admission) advance(now time.Time, let func(*txn.Op, ticket), refuse fun
 		}
 		switch goes, refusal := a.decide(l, now); {
 		case goes:
-			op := a.leave(w)
-			a.route(&op, &w.ticket)
-			a.enter(&w.ticket, now)
-			let(&op, w.ticket)
+			a.send(w, now, let)
 		case refusal != nil:
 			a.leave(w)
 			refuse(&w.ticket, refusal)

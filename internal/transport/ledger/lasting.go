@@ -192,6 +192,11 @@ func (l *Lasting) Pairs(ctx context.Context, r *ledgerv1.PairsRequest) (*ledgerv
 	return lasting(ctx, l, (*Client).Pairs, r)
 }
 
+// Routes is the Client's.
+func (l *Lasting) Routes(ctx context.Context, r *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
+	return lasting(ctx, l, (*Client).Routes, r)
+}
+
 // Held is the Client's.
 func (l *Lasting) Held(ctx context.Context, r *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
 	return lasting(ctx, l, (*Client).Held, r)
