@@ -129,6 +129,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
 - [cloned-database-keeps-a-survey](cloned-database-keeps-a-survey.md): A cloned database kept another service's survey.
 - [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
+- [call-stalls-while-its-gateway-reads-it](call-stalls-while-its-gateway-reads-it.md): A sound call stalled behind a stalled one, if the gateway's next read was slow.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
 - [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
@@ -239,6 +240,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
+- [failed-renewal-discards-good-credentials](failed-renewal-discards-good-credentials.md): An outage of the token service halted a ledger whose credentials were still good.
 - [failed-rotation-leaves-its-keys](failed-rotation-leaves-its-keys.md): A rotation that was never sent left its new keys.
 - [failed-sign-passes-for-a-signed-settlement](failed-sign-passes-for-a-signed-settlement.md): After a `settlement sign` that failed, `restore` said that one was signed.
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
@@ -326,6 +328,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
+- [hung-standby-holds-its-pair-until-the-deadline](hung-standby-holds-its-pair-until-the-deadline.md): A call that hung at a standby never stalled, and a standby that waited was taken for absent.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
 - [idle-chain-ignores-its-upgrade](idle-chain-ignores-its-upgrade.md): An idle Cosmos chain ignored its upgrade.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
@@ -397,6 +400,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
 - [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
+- [locked-block-bars-a-lift](locked-block-bars-a-lift.md): A ledger that had stopped within a block could not upgrade offline.
 - [locked-problem-stops-every-pair](locked-problem-stops-every-pair.md): A locked problem stopped the PostgreSQL connector.
 - [locked-rows-take-every-connection](locked-rows-take-every-connection.md): Locked rows took every connection of the PostgreSQL connector.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
@@ -532,6 +536,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
+- [one-store-holds-up-the-others](one-store-holds-up-the-others.md): One faulty validator held up the others through its own bucket.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-token-fills-its-gateway](one-token-fills-its-gateway.md): One token could fill its gateway's memory, its connections and its link.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
@@ -891,6 +896,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stray-vote-spoils-a-batch](stray-vote-spoils-a-batch.md): One worker's stray vote failed other tokens' calls.
+- [stream-spins-on-a-call-that-awaits-its-document](stream-spins-on-a-call-that-awaits-its-document.md): A stream read one pair without pause until a document came.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
