@@ -114,7 +114,7 @@ func newAdmission(limits Limits) admission {
 	return admission{
 		limits: limits, resends: resends{}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
 		refusals: map[*flow]*ferryv1.Failure{}, loose: map[uint64]int{},
-		lines:    lines{byEnd: map[lineEnds][]*callLine{}, byPair: map[linePair]*callLine{}},
+		lines: lines{byEnd: map[lineEnds][]*callLine{}, byPair: map[linePair]*callLine{}},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
 			limits.Calls, limits.Bytes)),
