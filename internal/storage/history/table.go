@@ -21,6 +21,7 @@ import (
 
 const (
 	tableMemoryBytes = 1 << 20
+	tableFileShare   = 32
 	numberBytes      = 8
 	// damagedName is a file in a table's directory that has the next start discard it.
 	damagedName = "damaged"
@@ -56,7 +57,7 @@ func openTable(
 		if _, err := disk.Stat(damaged); err == nil {
 			return t, store.ErrCorrupt
 		}
-		if t.db, err = pebble.Open(dir, options); err != nil {
+		if t.db, err = store.OpenPebble(dir, options, tableFileShare); err != nil {
 			return t, err
 		}
 		t.trouble = trouble

@@ -2,16 +2,22 @@
 //
 // A disk that hangs gives no error, so a node would wait on it for good while its links and its
 // health check looked well. Reads are not watched: a node that cannot read cannot go on writing for long.
+// No one write or sync is given more than two pieces to do, so a disk that is slow is not taken for one that hangs.
 // See journal/failing-disks.md.
 package stall
 
 import (
+	"cmp"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// pieceBytes of a file are written before the disk is told to take them.
+const pieceBytes = 4 << 20
 
 // Watch returns a disk that calls stalled with a file's path when one write or sync of it has outlasted the limit.
 func Watch(disk vfs.FS, limit time.Duration, stalled func(path string)) vfs.FS {
@@ -54,7 +60,7 @@ func (d *watchedDisk) watch(path string, file vfs.File, err error) (vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	return &watchedFile{file, d, path}, nil
+	return &watchedFile{File: file, disk: d, path: path}, nil
 }
 
 // time begins an operation, which its result ends. The wait is in two halves, so that a pause of the
@@ -78,16 +84,50 @@ type watchedFile struct {
 	vfs.File
 	disk *watchedDisk
 	path string
+	// unsent counts the bytes that were written since the last sync of any kind.
+	unsent atomic.Int64
+	// The kernel tells only one caller of a failed write, so a sync also reports what a SyncTo was told.
+	sending sync.Mutex
+	failure error
 }
 
 func (f *watchedFile) Write(data []byte) (int, error) {
-	defer f.disk.time(f.path)()
-	return f.File.Write(data)
+	return f.inPieces(data, func(piece []byte, _ int64) (int, error) { return f.File.Write(piece) })
 }
 
 func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.inPieces(data, func(piece []byte, at int64) (int, error) { return f.File.WriteAt(piece, offset+at) })
+}
+
+// inPieces waits for the piece before last, so the kernel never has more for a sync to wait for.
+func (f *watchedFile) inPieces(data []byte, write func(piece []byte, at int64) (int, error)) (written int, err error) {
+	for more := true; more && err == nil; more = written < len(data) {
+		piece := data[written:min(written+pieceBytes, len(data))]
+		if f.unsent.Load()+int64(len(piece)) > pieceBytes {
+			if _, err := f.SyncTo(0); err != nil {
+				return written, err
+			}
+		}
+		var n int
+		end := f.disk.time(f.path)
+		n, err = write(piece, int64(written))
+		end()
+		f.unsent.Add(int64(n))
+		written += n
+	}
+	return written, err
+}
+
+// SyncTo takes zero for all of the file.
+func (f *watchedFile) SyncTo(length int64) (fullSync bool, err error) {
 	defer f.disk.time(f.path)()
-	return f.File.WriteAt(data, offset)
+	f.sending.Lock()
+	defer f.sending.Unlock()
+	f.unsent.Store(0)
+	if f.failure == nil {
+		fullSync, f.failure = f.File.SyncTo(length)
+	}
+	return fullSync, f.failure
 }
 
 func (f *watchedFile) Sync() error     { return f.wait(f.File.Sync) }
@@ -98,5 +138,9 @@ func (f *watchedFile) SyncData() error { return f.wait(f.File.SyncData) }
 func (f *watchedFile) wait(sync func() error) error {
 	runtime.Gosched()
 	defer f.disk.time(f.path)()
-	return sync()
+	f.unsent.Store(0)
+	err := sync()
+	f.sending.Lock()
+	defer f.sending.Unlock()
+	return cmp.Or(err, f.failure)
 }

@@ -1,6 +1,8 @@
 package stall_test
 
 import (
+	"bytes"
+	"errors"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/stall"
 	"tidewater.example/ferry/internal/storage/store/disktest"
 )
@@ -70,4 +73,85 @@ func TestAGoroutineThatIsReadyRunsBeforeASync(t *testing.T) {
 	if err != nil || ahead < syncs/2 { // The scheduler does not always take them in order.
 		t.Errorf("%d of %d did, and the error is %v", ahead, syncs, err)
 	}
+}
+
+// slowDisk takes writes into its cache at once, and a second for each mebibyte that a sync waits for.
+type slowDisk struct {
+	vfs.FS
+	// failure is told to one sync.
+	failure *error
+}
+
+func (d slowDisk) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(path, category)
+	return &slowFile{File: file, failure: d.failure}, err
+}
+
+type slowFile struct {
+	vfs.File
+	failure       *error
+	dirty, queued int
+}
+
+func (f *slowFile) Write(data []byte) (int, error) {
+	f.dirty += len(data)
+	return f.File.Write(data)
+}
+
+func (f *slowFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.dirty += len(data)
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *slowFile) SyncTo(int64) (fullSync bool, err error) {
+	time.Sleep(time.Duration(f.queued) * time.Second >> 20)
+	f.queued, f.dirty = f.dirty, 0
+	err, *f.failure = *f.failure, nil
+	return false, err
+}
+
+func (f *slowFile) SyncData() error {
+	f.queued, f.dirty = f.queued+f.dirty, 0
+	_, err := f.SyncTo(0)
+	return err
+}
+
+func TestASlowDiskIsNoStallHoweverMuchOneSyncHasToWrite(t *testing.T) {
+	data := bytes.Repeat([]byte("0123456"), 6<<20)
+	for name, write := range map[string]func(vfs.FS) error{
+		"in one write": func(disk vfs.FS) error { return files.Resync(disk, "log", data, 0) },
+		"in many": func(disk vfs.FS) error {
+			file, err := disk.OpenReadWrite("log", "")
+			for piece := range slices.Chunk(data, 100_000) {
+				if err == nil {
+					_, err = file.Write(slices.Clone(piece))
+				}
+			}
+			return errors.Join(err, file.SyncData(), file.Close())
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := stall.Watch(slowDisk{vfs.NewMem(), new(error)}, 15*time.Second, func(string) {
+				t.Errorf("%s: a disk that takes a mebibyte a second was taken for a hung one", name)
+			})
+			err := write(disk)
+			if got, errRead := files.Read(disk, "log"); err != nil || errRead != nil || !bytes.Equal(got, data) {
+				t.Errorf("%s: the file has %d bytes, of %d: %v, %v", name, len(got), len(data), err, errRead)
+			}
+		})
+	}
+}
+
+func TestASyncReportsTheFailureThatAWriteWasToldOf(t *testing.T) {
+	lost := errors.New("a page was not written")
+	disk := stall.Watch(slowDisk{vfs.NewMem(), new(lost)}, time.Hour, func(string) {})
+	synctest.Test(t, func(t *testing.T) {
+		file, err := disk.OpenReadWrite("log", "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := file.WriteAt(make([]byte, 9<<20), 0); !errors.Is(err, lost) || !errors.Is(file.SyncData(), lost) {
+			t.Errorf("the write gave %v, and the sync %v", err, file.SyncData())
+		}
+	})
 }

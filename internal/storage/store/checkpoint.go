@@ -44,6 +44,8 @@ func (s *Store) rotateIfFull() error {
 	}
 	s.drawTarget()
 	s.unsaved = true
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
 	return s.beginEpoch(full.successor(), full.height())
 }
 
@@ -120,5 +122,6 @@ func (s *Store) checkpoint(e *epoch) error {
 	if err := staged.apply(mark{height: height, whole: whole}); err != nil {
 		return err
 	}
+	defer s.tablesChanged()
 	return s.log.trim(min(height, attested), s.worthKeeping, s.Height())
 }

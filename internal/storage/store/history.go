@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/listen"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 type history struct {
 	// writer is for the last run.
 	writer
-	runBytes int64
+	runBytes  int64
+	ofOneSize int
 	// runs is replaced and never edited.
 	runs atomic.Pointer[[]*run]
 	// covered is a height up to which no gap counts.
@@ -59,6 +61,7 @@ func openHistory(dir directory, salt salt, runBytes int64, trimmed bool, pending
 		}
 	}
 	h := &history{writer: writer{dir: dir, salt: salt}, runBytes: runBytes}
+	h.ofOneSize = min(max(1, listen.Descriptors()/descriptorsPerRun), runsOfOneSize)
 	h.runs.Store(new([]*run))
 	if err := h.openRuns(extents, pending); err != nil {
 		return nil, errors.Join(err, h.close())
@@ -125,7 +128,9 @@ func (h *history) recover(synced, logged uint64, pending *repairs) error {
 }
 
 // full lets files grow with their number, so that a history of terabytes has only a few hundred.
-func (h *history) full(r *run) bool { return r.end >= h.runBytes<<(len(h.all())/runsOfOneSize) }
+func (h *history) full(r *run) bool {
+	return r.end >= h.runBytes<<min(len(h.all())/h.ofOneSize, mostDoublings)
+}
 
 // append adds the next record to the last run.
 func (h *history) append(record *ledgerv1.Block) error {

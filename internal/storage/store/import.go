@@ -83,6 +83,8 @@ func (i *Import) Install() error {
 	for _, w := range i.later {
 		i.put(w)
 	}
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
 	err := i.staged.apply(i.mark)
 	if err == nil {
 		err = s.finishInstall(i.mark)
@@ -95,6 +97,7 @@ func (i *Import) Install() error {
 		return s.fail(fmt.Errorf("import block %d: %w", height, err))
 	}
 	s.unsaved, s.overdue = false, false
+	s.tablesChanged()
 	return nil
 }
 

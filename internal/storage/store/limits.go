@@ -86,10 +86,23 @@ const (
 	// The reserve of disk is minReserveBytes and one reserveShare-th of the state, for compactions.
 	minReserveBytes = 512 << 20
 	reserveShare    = 16
+	// A disk with under sweepReserves free is swept, sweepStretchBytes of the state at a time. A sweep leaves half of
+	// the free space or one sweepFloorShare-th of the reserve, and then rests for sweepRests times as long as it took.
+	sweepReserves     = 2
+	sweepStretchBytes = 32 << 20
+	sweepFloorShare   = 4
+	sweepRests        = 3
 
-	// runBytes is the size at which the history begins a new file. It doubles with each runsOfOneSize that are kept.
-	runBytes      = 16 << 20
-	runsOfOneSize = 16
+	// The state's tables keep open one tableFileShare-th of the files that the process may.
+	tableFileShare = 8
+	mostOpenTables = 990
+
+	// runBytes is the size at which the history begins a new file. It doubles with each runsOfOneSize that are kept,
+	// or sooner if the process may not open descriptorsPerRun files for each of those.
+	runBytes          = 16 << 20
+	runsOfOneSize     = 16
+	descriptorsPerRun = 128
+	mostDoublings     = 16
 
 	// A shared store keeps old log files up to one keptLogShare-th of its state's size, for a node that is put back.
 	// For a sibling that lacks them, and during an export, it keeps as much as the state and siblingLogBytes more. A

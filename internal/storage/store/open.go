@@ -35,6 +35,7 @@ func Open(path string, options Options) (*Store, error) {
 		lock:          lock,
 		log:           &blockLog{writer: writer{dir: dir}, journal: journal},
 		journal:       journal,
+		sweeper:       sweeper{closing: make(chan struct{})},
 		spare:         new(workspace),
 		checkpointing: make(chan struct{}),
 		failed:        make(chan struct{}),
@@ -44,6 +45,7 @@ func Open(path string, options Options) (*Store, error) {
 	if err := s.recover(dir); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), s.Close())
 	}
+	s.sweeper.wanted = true
 	return s, nil
 }
 

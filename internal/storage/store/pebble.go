@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/transport/listen"
 )
 
 // PebbleOptions are those of a database that has no log of its own, survives a power cut, and never wakes
@@ -27,12 +29,20 @@ func PebbleOptions(disk vfs.FS, logger *slog.Logger, failed func(error)) *pebble
 			},
 		},
 	}
-	options.Experimental.FileCacheShards = 1
 	// The default scheduler wakes ten times a second to see if its limit has changed, and ours is fixed.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Reads of absent keys would otherwise set off compactions that spare them nothing.
 	options.Experimental.ReadSamplingMultiplier = -1
 	return options
+}
+
+// OpenPebble opens a database that keeps open one in share of the files that the process may, and Pebble's usual
+// number at most. Pebble's own setting goes no lower than 64.
+func OpenPebble(path string, options *pebble.Options, share int) (*pebble.DB, error) {
+	options = options.Clone()
+	options.FileCache = pebble.NewFileCache(1, min(max(1, listen.Descriptors()/share), mostOpenTables))
+	defer options.FileCache.Unref()
+	return pebble.Open(path, options)
 }
 
 // PebbleGet returns a copy of a key's value, or nil if it is absent.

@@ -8,8 +8,15 @@ import (
 )
 
 // Space returns the bytes that are free on the store's disk, and how many of them should be left to the calls
-// that are already saved.
+// that are already saved. If few are, it starts a sweep.
 func (s *Store) Space() (free, reserve int64) {
+	if free, reserve = s.space(); free < sweepReserves*reserve {
+		s.startSweep()
+	}
+	return free, reserve
+}
+
+func (s *Store) space() (free, reserve int64) {
 	return s.log.dir.free(), minReserveBytes + s.tables.bytes.Load()/reserveShare
 }
 

@@ -65,6 +65,9 @@ type Store struct {
 	history *history
 	tables  *tables
 	seen    seenDirectories
+	sweeper sweeper
+	// pinning is held to replace the epoch or its pin. An import holds it from before it replaces the tables.
+	pinning sync.Mutex
 
 	spare      *workspace // lent to each draft in turn
 	unattested []*ledgerv1.Block
@@ -221,6 +224,7 @@ func (s *Store) fail(err error) error {
 // been released, and every draft sealed or abandoned.
 func (s *Store) Close() error {
 	<-s.checkpointing
+	s.endSweeps()
 	var err error
 	if s.epoch != nil {
 		s.epoch.release()

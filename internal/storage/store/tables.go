@@ -40,16 +40,16 @@ type tables struct {
 	large [256]bool
 	// bytes is their size at the last checkpoint.
 	bytes atomic.Int64
+	// floor is that of their roomGuard.
+	floor atomic.Int64
 }
 
 // openTables checks the tables and reads their mark. They cannot be used until openForWriting.
 func openTables(
 	dir directory, salt salt, logger *slog.Logger, fail func(error) error, pending *repairs,
 ) (*tables, mark, error) {
-	t := &tables{
-		path: dir.join(tablesName), staging: directory{dir.fs, dir.join(stagingName)},
-		options: tableOptions(dir.fs, logger, fail),
-	}
+	t := &tables{path: dir.join(tablesName), staging: directory{dir.fs, dir.join(stagingName)}}
+	t.options = tableOptions(roomGuard{dir.fs, &t.floor}, logger, fail)
 	m, err := peekMark(t.path, tableOptions(dir.fs, logger, fail), pending)
 	if errno := syscall.Errno(0); err != nil && (!errors.As(err, &errno) || errors.Is(err, fs.ErrNotExist)) {
 		// Pebble has no one error for files that do not fit together.
@@ -79,7 +79,7 @@ func peekMark(path string, options *pebble.Options, pending *repairs) (mark, err
 	}
 	pending.add(found.ManifestFilename, manifest, 0)
 	options.ReadOnly = true
-	db, err := pebble.Open(path, options)
+	db, err := OpenPebble(path, options, tableFileShare)
 	if err != nil {
 		return mark{}, err
 	}
@@ -94,7 +94,7 @@ func (t *tables) openForWriting() (err error) {
 	if err := t.staging.make(); err != nil {
 		return err
 	}
-	if t.db, err = pebble.Open(t.path, t.options); err != nil {
+	if t.db, err = OpenPebble(t.path, t.options, tableFileShare); err != nil {
 		return classify(err)
 	}
 	t.measure()
@@ -102,7 +102,11 @@ func (t *tables) openForWriting() (err error) {
 }
 
 func tableOptions(disk vfs.FS, logger *slog.Logger, fail func(error) error) *pebble.Options {
-	options := PebbleOptions(disk, logger, func(err error) { _ = fail(err) })
+	options := PebbleOptions(disk, logger, func(err error) {
+		if !errors.Is(err, errNoRoom) {
+			_ = fail(err)
+		}
+	})
 	options.MemTableSize, options.CacheSize = 256<<10, tableCacheBytes
 	options.L0CompactionThreshold, options.L0StopWritesThreshold = levelZeroThreshold, 64
 	for level := range options.Levels {
@@ -151,22 +155,40 @@ type pinnedTables struct {
 }
 
 type cursor struct {
-	iterator *pebble.Iterator
-	keys     pinnedKeys
-	key      []byte
-	err      error
+	// iterator is a clone of origin.
+	iterator, origin *pebble.Iterator
+	keys             pinnedKeys
+	key              []byte
+	err              error
 	// gaps has one for each kind of key that has been sought.
 	gaps [256]*gap
 }
 
 func (t *tables) pin(known memo) (*pinnedTables, error) {
-	origin, err := t.db.NewIter(&pebble.IterOptions{
-		UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1},
-	})
+	origin, err := t.iterate()
 	if err != nil {
 		return nil, err
 	}
 	return &pinnedTables{keys: t.keys.pin(), memo: known, origin: origin}, nil
+}
+
+func (t *tables) iterate() (*pebble.Iterator, error) {
+	return t.db.NewIter(&pebble.IterOptions{
+		UseL6Filters: true, LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1},
+	})
+}
+
+// renew pins Pebble's files as they are now.
+func (p *pinnedTables) renew(t *tables) error {
+	origin, err := t.iterate()
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closeIterators()
+	p.origin, p.idle = origin, nil
+	return nil
 }
 
 // read lends a cursor. If it fails, what the cursor found must not be used.
@@ -209,24 +231,28 @@ func (p *pinnedTables) take() (*cursor, error) {
 		return c, nil
 	}
 	iterator, err := p.origin.Clone(pebble.CloneOptions{})
-	return &cursor{iterator: iterator, keys: p.keys, key: []byte{statePrefix}}, err
+	return &cursor{iterator: iterator, origin: p.origin, keys: p.keys, key: []byte{statePrefix}}, err
 }
 
 func (p *pinnedTables) put(c *cursor) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.idle) == maxIdleCursors {
+	if len(p.idle) == maxIdleCursors || c.origin != p.origin {
 		return c.iterator.Close()
 	}
 	p.idle = append(p.idle, c)
 	return nil
 }
 
-// close has no error to report: an iterator returns only those that read has seen.
 func (p *pinnedTables) close() {
+	p.closeIterators()
+	p.keys.release()
+}
+
+// closeIterators has no error to report: an iterator returns only those that read has seen.
+func (p *pinnedTables) closeIterators() {
 	for _, c := range p.idle {
 		_ = c.iterator.Close()
 	}
 	_ = p.origin.Close()
-	p.keys.release()
 }
