@@ -88,8 +88,8 @@ func (g *gateway) lookupOnNodes(
 	}
 }
 
-// lookupInArchive waits as long as a proof does, while the ledger is in reach. An archive may always need longer than
-// readWait for an object, and a node gives up its download with the request.
+// lookupInArchive waits as long as a proof does, while the ledger is in reach. The node keeps what it has read by then,
+// so the app's next attempt gets further.
 func (g *gateway) lookupInArchive(
 	ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64,
 ) (*ledgerv1.LookupResponse, *ferryv1.Failure) {

@@ -297,6 +297,7 @@ func (h *Host) Close() {
 	h.stopRing()
 	h.readers.Wait()
 	h.Unload()
+	h.oldBlocks.Close()
 	h.history.Close()
 }
 

@@ -96,8 +96,7 @@ func decodeManifest(height int64, encoded []byte) (*manifest, error) {
 	r := codec.NewReader(untagged)
 	m := &manifest{height: r.Int(), stamp: time.UnixMicro(r.Int()), encoded: encoded, id: sha256.Sum256(encoded)}
 	m.choices, m.riders = broker.ReadProposal(&r), encodedRiders{fielded, r.Text()}
-	fits := len(m.riders.bytes) <= maxPackedBytes || fielded && len(m.riders.bytes) <= maxFieldBytes
-	if m.height != height || !fits || r.Len()/sha256.Size > maxBlockTransactions {
+	if m.height != height || !m.riders.fit() || r.Len()/sha256.Size > maxBlockTransactions {
 		r.Fail()
 	}
 	for r.Len() >= sha256.Size && r.Err() == nil {

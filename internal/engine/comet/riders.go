@@ -49,7 +49,21 @@ type encodedRiders struct {
 	bytes   string
 }
 
+// encode leaves out the last limits if they do not fit, since any limits are safe and no node takes larger riders.
 func (r riders) encode(rules uint32) encodedRiders {
+	encoded := r.encodeAll(rules)
+	for kept := len(r.limits); !encoded.fit() && kept > 0; encoded = r.encodeAll(rules) {
+		kept = kept * 7 / 8
+		r.limits = r.limits[:kept]
+	}
+	return encoded
+}
+
+func (e encodedRiders) fit() bool {
+	return len(e.bytes) <= maxPackedBytes || e.fielded && len(e.bytes) <= maxFieldBytes
+}
+
+func (r riders) encodeAll(rules uint32) encodedRiders {
 	if rules < fieldRules {
 		return encodedRiders{bytes: string(r.pack())}
 	}

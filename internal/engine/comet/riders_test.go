@@ -38,6 +38,20 @@ func TestAManifestCarriesItsRidersInEitherForm(t *testing.T) {
 	}
 }
 
+func TestNoNumberOfLimitsMakesAManifestThatNodesRefuse(t *testing.T) {
+	const services = 100_000
+	many := riders{limits: slices.Repeat([]broker.Limit{{Runs: 64}}, 2*services), orders: []byte("orders")}
+	many.passed = new(time.Second)
+	sent := newManifest(7, time.Unix(1, 0), broker.Proposal{}, many.encode(passedRules)).extended(nil, false)
+	m, err := decodeManifest(7, sent.encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := m.riders.decode(services); got.limits[0].Runs != 64 || string(got.orders) != "orders" || got.passed == nil {
+		t.Errorf("the first limit is %v, the orders %q and the time %v", got.limits[0], got.orders, got.passed)
+	}
+}
+
 // R17: under rules 6 a block must have the bytes that the last release gives it.
 func TestThePassedTimeRidesOnlyUnderRules7(t *testing.T) {
 	timed := someRiders

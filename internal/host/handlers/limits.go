@@ -29,6 +29,8 @@ const (
 	overrunShares = 4
 	// mostPooledServices have pooled limits that fit a proposal, beside its orders.
 	mostPooledServices = 2048
+	// mostUntimed limits on work that was never timed leave a proposal room for those on work that is known to be slow.
+	mostUntimed = 16 << 10
 )
 
 // timing is the recent runs of one kind of work, up to the block at height.
@@ -228,18 +230,18 @@ func (h *Watcher) limits(r *registry.Registry, height uint64) []broker.Limit {
 			return broker.Limit{Runs: uint32(max(1, runs))}
 		}
 	}
-	most := make([]broker.Limit, 2*len(services))
+	most, untimed := make([]broker.Limit, 2*len(services)), 0
 	for i := range most {
 		service := services[i%len(services)]
 		work := broker.Work{Service: service.Name, Send: i >= len(services)}
 		switch t := h.timings[work]; {
 		case h.rests(work):
 			most[i] = broker.Limit{Cost: 1}
-		case neverSlow(&service) || h.share == 0:
+		case neverSlow(&service) || h.share == 0 || t == nil && untimed == mostUntimed:
 		case t == nil && !work.Send:
-			most[i] = limit(trialRuns, broker.Untimed, trialRuns)
+			most[i], untimed = limit(trialRuns, broker.Untimed, trialRuns), untimed+1
 		case t == nil && h.sendsOverran > height:
-			most[i] = limit(crowdRuns, broker.Untimed, uint64(crowdRuns*len(services)))
+			most[i], untimed = limit(crowdRuns, broker.Untimed, uint64(crowdRuns*len(services))), untimed+1
 		case t != nil && t.slow():
 			inShare := h.inShare(t)
 			runs, pool := max(1, inShare/max(1, busy)), broker.SlowQueued

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -50,6 +51,22 @@ func (h timed) blames(height uint64, limits []uint64, want ...string) {
 	h.Helper()
 	if got := h.overrun(timedServices, height, limitsOf(limits), 750*time.Millisecond, 0); !slices.Equal(got, want) {
 		h.Errorf("block %d is overrun by %v, want %v", height, got, want)
+	}
+}
+
+func TestR9ServicesThatWereNeverTimedLeaveAProposalRoomForASlowOne(t *testing.T) {
+	h, many := newTimed(t), new(registry.Registry)
+	for i := range 100_000 {
+		many.Services = append(many.Services, registry.Service{Name: fmt.Sprintf("s%06d", i)})
+	}
+	h.ran(1, "s099999", "Execute", 64, 10*time.Millisecond)
+	h.sendsOverran = 2
+	limits := h.limits(many, 1)
+	if got := limits[99_999].Runs; got != 50 {
+		t.Errorf("the slow service may run %d times", got)
+	}
+	if set := slices.DeleteFunc(limits, func(l broker.Limit) bool { return l.Runs == 0 }); len(set) != mostUntimed+1 {
+		t.Errorf("there are %d limits", len(set))
 	}
 }
 

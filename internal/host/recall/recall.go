@@ -5,10 +5,8 @@
 package recall
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"sort"
 	"strings"
 	"sync"
 
@@ -20,7 +18,6 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // The cache is bounded both ways. Most look-ups are for calls that have just settled.
@@ -29,7 +26,7 @@ const (
 	cachedBytes  = 32 << 20
 )
 
-// History reads a finalized block's record.
+// History reads a finalized block's record. It must be safe for concurrent use.
 type History func(height uint64) (*ledgerv1.Block, error)
 
 // Since returns a height before which every block is earlier than a time. The higher, the less is read.
@@ -40,6 +37,8 @@ type Calls struct {
 	ledger string
 	since  Since
 	blocks *lru.Cache[uint64, *block]
+	// searches has how far each has come.
+	searches *lru.Cache[sought, unread]
 
 	// mu guards size, and so every change to blocks.
 	mu   sync.Mutex
@@ -64,7 +63,8 @@ type placed struct {
 // New returns a ledger's Calls.
 func New(ledger string, since Since) *Calls {
 	c := &Calls{ledger: ledger, since: since}
-	// the size is positive
+	// The sizes are positive.
+	c.searches, _ = lru.New[sought, unread](rememberedSearches)
 	c.blocks, _ = lru.NewWithEvict(cachedBlocks, func(_ uint64, b *block) { c.size -= cap(b.outcomes) })
 	return c
 }
@@ -140,60 +140,4 @@ func (c *Calls) statusOf(outcome *event.Outcome, b *block) (*ferryv1.CallStatus,
 	status := new(ferryv1.CallStatus)
 	encoded, err := proto.Marshal(outcome.Status(c.ledger, b.height, b.timeMs))
 	return status, cmp.Or(err, proto.Unmarshal(encoded, status))
-}
-
-// search reads the blocks around a key's date. The broker forgets no key whose call settled outside them.
-func (c *Calls) search(
-	history History, latest uint64, service string, status *ferryv1.CallStatus,
-) (*ferryv1.CallStatus, error) {
-	var failure error
-	// read gives up on the first failure, since a block that is passed over may be the one.
-	read := func(height uint64) (b *block) {
-		if failure == nil {
-			b, failure = c.block(history, height)
-		}
-		return b
-	}
-	dateMs, _ := txn.KeyDate(status.GetKey())
-	first, err := c.since(dateMs)
-	if err != nil {
-		return nil, err
-	}
-	reached := func(height uint64) bool {
-		b := read(height)
-		return b == nil || b.timeMs >= dateMs
-	}
-	first = min(first, latest+1)
-	if first <= latest && !reached(first) {
-		first += uint64(sort.Search(int(latest+1-first), func(i int) bool { return reached(first + uint64(i)) }))
-	}
-	// Nearly every call settles just after its date, so later blocks come first.
-	for _, run := range [...]struct{ from, step uint64 }{{first, 1}, {first - 1, ^uint64(0)}} {
-		for height := run.from; height >= 1 && height <= latest; height += run.step {
-			b := read(height)
-			if b == nil || !txn.SettledNearDate(dateMs, b.timeMs) {
-				break
-			}
-			if found, err := c.find(b, service, status.GetKey()); found != nil || err != nil {
-				return found, err
-			}
-		}
-	}
-	return status, failure
-}
-
-// find returns nil if the block did not settle the key's call.
-func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error) {
-	if !bytes.Contains(b.outcomes, []byte(key)) {
-		return nil, nil
-	}
-	for outcome, err := range b.tokens.Outcomes(b.outcomes) {
-		if err != nil {
-			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
-		}
-		if outcome.Key == key && outcome.Pair.From == service {
-			return c.statusOf(&outcome, b)
-		}
-	}
-	return nil, nil
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,7 +14,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -236,6 +240,40 @@ func TestAHeavyBlockIsReadBack(t *testing.T) {
 	writer := a.Span(1, spanKey).Writer()
 	must(t, errors.Join(writer.Add(t.Context(), heavy), writer.Flush(t.Context())))
 	must(t, readAll(t, a, append(write(t, a), heavy), false))
+}
+
+func TestAHeavyManifestIsReadBack(t *testing.T) {
+	_, node, _ := ed25519.GenerateKey(nil)
+	a := open(t, Config{Dir: t.TempDir(), Key: node, Nodes: []identity.PublicKey{identity.Public(node)}})
+	span, page := a.Span(1, spanKey), make([]byte, mostObjectBytes)
+	must(t, span.PutManifest(t.Context(), page))
+	if has, err := span.HasManifest(t.Context(), page); !has {
+		t.Errorf("the manifest is not found: %v", err)
+	}
+	for _, err := range a.Copies(t.Context(), 1, false) {
+		must(t, err)
+	}
+}
+
+func TestReadersOfOnePartShareItsFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slot partSlot
+		var fetches atomic.Int32
+		var reading sync.WaitGroup
+		p := part{first: 1, last: 8}
+		for range p.last {
+			reading.Go(func() {
+				_, _ = slot.get(t.Context(), p, func() (*opened, error) {
+					fetches.Add(1)
+					time.Sleep(time.Second)
+					return &opened{part: p}, nil
+				})
+			})
+		}
+		if reading.Wait(); fetches.Load() != 1 {
+			t.Errorf("it was fetched %d times", fetches.Load())
+		}
+	})
 }
 
 func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {

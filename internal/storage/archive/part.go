@@ -13,8 +13,8 @@ import (
 const (
 	// partBytes bounds a part of several blocks, all of which is fetched to read one.
 	partBytes = 1 << 20
-	// mostObjectBytes is the most that is read of an object, since any node can write it. Only a part of one heavy
-	// block is larger, up to what nodes can copy from each other.
+	// mostObjectBytes is the most that is read of an object, since any node can write it. Only a manifest, or a part
+	// of one heavy block, is larger, up to what nodes can copy from each other.
 	mostObjectBytes, mostHeavyBytes = 32 << 20, 513 << 20
 )
 
@@ -34,22 +34,52 @@ type opened struct {
 }
 
 // partCache holds the small parts that were last read under one key, each in the slot that its heights pick.
-type partCache [3]atomic.Pointer[opened]
+type partCache [3]partSlot
+
+type partSlot struct {
+	last atomic.Pointer[opened]
+	// fetching, if set, is closed when a fetch for the slot ends.
+	fetching atomic.Pointer[chan struct{}]
+}
+
+// get waits for one fetch that is under way, which is usually of the same part.
+func (s *partSlot) get(ctx context.Context, p part, fetch func() (*opened, error)) (*opened, error) {
+	if p.first == p.last {
+		return fetch()
+	}
+	has := func(read *opened) bool { return read != nil && read.part == p }
+	if read := s.last.Load(); has(read) {
+		return read, nil
+	}
+	if done := make(chan struct{}); s.fetching.CompareAndSwap(nil, &done) {
+		defer close(done)
+		defer s.fetching.Store(nil)
+	} else if other := s.fetching.Load(); other != nil {
+		select {
+		case <-*other:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	if read := s.last.Load(); has(read) {
+		return read, nil
+	}
+	read, err := fetch()
+	if err == nil {
+		s.last.Store(read)
+	}
+	return read, err
+}
 
 // block reads one of a part's blocks. The part is fetched only if the cache lacks it, and then shown to any accept.
 func (c *partCache) block(
 	ctx context.Context, from *Archive, p part, key []byte, height uint64, accept func(sealed []byte) bool,
 ) (*ledgerv1.Block, error) {
-	slot := &c[p.first%uint64(len(c))]
-	read := slot.Load()
-	if read == nil || read.part != p {
-		var err error
-		if read, err = from.openPart(ctx, p, key, accept); err != nil {
-			return nil, objectError(p.name, err)
-		}
-		if p.last > p.first {
-			slot.Store(read)
-		}
+	read, err := c[p.first%uint64(len(c))].get(ctx, p, func() (*opened, error) {
+		return from.openPart(ctx, p, key, accept)
+	})
+	if err != nil {
+		return nil, objectError(p.name, err)
 	}
 	encoded, block := read.blocks[height-p.first], new(ledgerv1.Block)
 	if len(encoded) == 0 {

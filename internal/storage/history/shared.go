@@ -19,6 +19,9 @@ const (
 	// Blocks of largeBytes or more are kept for keptFor after the last use of any, up to keptBytes.
 	largeBytes, keptBytes = 1 << 20, 128 << 20
 	keptFor               = 2 * time.Second
+	// A read of the archive outlasts its request, since the archive limits its silence. Its block is then kept for
+	// unclaimedFor, so that one which takes longer than any request still reaches a later one.
+	unclaimedFor = time.Minute
 )
 
 // Shared reads old blocks for clients, in memory that does not grow with their requests. Requests for one block share
@@ -26,6 +29,10 @@ const (
 type Shared struct {
 	read      func(context.Context, uint64) (*ledgerv1.Block, error)
 	near, far chan struct{}
+	// life ends the downloads.
+	life      context.Context
+	end       context.CancelFunc
+	downloads sync.WaitGroup
 
 	mu      sync.Mutex
 	reading map[place]*sharedRead
@@ -33,6 +40,8 @@ type Shared struct {
 	kept  []*sharedRead
 	bytes int
 	idle  *time.Timer
+	// until is when idle fires.
+	until time.Time
 }
 
 // A place is a block, and the turns in which it is read.
@@ -56,6 +65,7 @@ func Share(read func(context.Context, uint64) (*ledgerv1.Block, error)) *Shared 
 		read: read, near: make(chan struct{}, nearReads), far: make(chan struct{}, farReads),
 		reading: map[place]*sharedRead{},
 	}
+	s.life, s.end = context.WithCancel(context.Background())
 	s.idle = time.AfterFunc(keptFor, s.Forget)
 	return s
 }
@@ -92,7 +102,7 @@ func (s *Shared) join(at place) (r *sharedRead, begun bool) {
 	if i := slices.IndexFunc(s.kept, func(r *sharedRead) bool { return r.block.GetHeight() == at.height }); i >= 0 {
 		r = s.kept[i]
 		s.kept = append(slices.Delete(s.kept, i, i+1), r)
-		s.idle.Reset(keptFor)
+		s.keepFor(keptFor)
 		return r, true
 	}
 	if r, begun = s.reading[at]; !begun {
@@ -103,29 +113,55 @@ func (s *Shared) join(at place) (r *sharedRead, begun bool) {
 }
 
 func (s *Shared) perform(ctx context.Context, at place, r *sharedRead) {
-	defer s.finish(at, r)
 	select {
 	case at.turns <- struct{}{}:
-		defer func() { <-at.turns }()
-		r.block, r.err = s.read(ctx, at.height)
-		r.bytes, r.abandoned = proto.Size(r.block), r.err != nil && ctx.Err() != nil
 	case <-ctx.Done():
+		s.finish(at, r, false)
+		return
+	}
+	read := func(during context.Context) {
+		r.block, r.err = s.read(during, at.height)
+		r.bytes, r.abandoned = proto.Size(r.block), r.err != nil && during.Err() != nil && s.life.Err() == nil
+		<-at.turns
+		s.finish(at, r, during != ctx && ctx.Err() != nil)
+	}
+	if at.turns == s.far {
+		s.downloads.Go(func() { read(s.life) })
+	} else {
+		read(ctx)
 	}
 }
 
-func (s *Shared) finish(at place, r *sharedRead) {
+func (s *Shared) finish(at place, r *sharedRead, unclaimed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(r.done)
-	if delete(s.reading, at); r.err != nil || r.bytes < largeBytes {
+	if delete(s.reading, at); r.err != nil || r.block == nil || r.bytes < largeBytes && !unclaimed {
 		return
 	}
+	r.bytes = max(r.bytes, largeBytes)
 	s.kept, s.bytes = append(s.kept, r), s.bytes+r.bytes
 	for s.bytes > keptBytes && len(s.kept) > 1 {
 		s.bytes -= s.kept[0].bytes
 		s.kept = slices.Delete(s.kept, 0, 1)
 	}
-	s.idle.Reset(keptFor)
+	if s.keepFor(keptFor); unclaimed {
+		s.keepFor(unclaimedFor)
+	}
+}
+
+func (s *Shared) keepFor(least time.Duration) {
+	if until := time.Now().Add(least); until.After(s.until) {
+		s.until = until
+		s.idle.Reset(least)
+	}
+}
+
+// Close ends the reads that have outlasted their requests. No request may be in progress.
+func (s *Shared) Close() {
+	s.end()
+	s.downloads.Wait()
+	s.Forget()
 }
 
 // Forget lets go of the blocks that are kept.

@@ -83,3 +83,32 @@ func TestASharedReadWaitsForNoHungArchiveAndOutlivesItsFirstAsker(t *testing.T) 
 		asking.Wait()
 	})
 }
+
+func TestABlockThatTakesLongerThanAnyRequestReachesALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Share(func(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+			if ctx.Value(withoutArchive{}) != nil {
+				return nil, ErrArchived
+			}
+			select {
+			case <-time.After(100 * time.Second):
+				return &ledgerv1.Block{Height: height}, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
+		defer s.Close()
+		ask := func(height uint64) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			_, err := s.Block(ctx, height)
+			return err
+		}
+		for attempt := 1; ask(1) != nil; attempt++ {
+			if time.Sleep(30 * time.Second); attempt == 3 {
+				t.Fatal("three requests did not get the block")
+			}
+		}
+		_ = ask(2) // Close must end this one.
+	})
+}
