@@ -120,6 +120,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 ## Storage
 
 - [store](store.md): a log with checkpoints, rather than Pebble at each block.
+- [sweeps](sweeps.md): how a node that is short of disk gets back the room of replaced records, without filling the disk.
 - [store-cost](store-cost.md): what the store costs a call.
 - [bytes-written](bytes-written.md): writing fewer bytes for a call.
 - [expired-keys](expired-keys.md): what an old ledger pays that a young one does not.

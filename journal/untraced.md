@@ -9,7 +9,6 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 | After a PostgreSQL restore, a replay stood still and incoming calls were rolled back. [One cause](bugs/row-behind-a-doubt-never-gets-its-outcome.md) is fixed, but may not be this one. | Twice in about 56 runs before that fix, and [in none of 51 since](#the-replay-that-stood-still) |
 | A timer fired a block later than a checker expected, though once and never early. A block's limits may explain it. | In four of nine storms |
 | One call did not settle in two minutes after a node was removed. | Once in 1,100 runs |
-| A gateway started while all its nodes were standing down. For six minutes it neither logged that it waited nor told its launcher that it was up, so `TestUnseatedValidatorsThatNeverStoppedConfirmNothing` hung. | Once in two runs |
 
 ## Read
 

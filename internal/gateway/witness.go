@@ -16,6 +16,9 @@ const testifyEvery = 500 * time.Millisecond
 // A gateway whose disk takes slowNote over one block stands aside, if its apps have another to turn to.
 const slowNote = time.Second
 
+// startProofWait ends a start whose nodes have gone, since Follow would wait for them in silence. The proof is small.
+const startProofWait = 10 * time.Second
+
 // Witness holds a ledger to the blocks that its gateway has reported, even in an earlier run.
 type Witness struct {
 	// Note returns once the attestation of a block that did any work is durable. Begin does so for any block.
@@ -47,6 +50,8 @@ func (g *gateway) noteStart(ctx context.Context, height uint64) error {
 	if g.witness == nil {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, startProofWait)
+	defer cancel()
 	req := &ledgerv1.FollowRequest{
 		From: height, To: height, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_PROOF},
 	}

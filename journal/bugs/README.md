@@ -173,6 +173,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [dead-leg-holds-up-a-sound-pair](dead-leg-holds-up-a-sound-pair.md): A deal with a dead leg held up calls to a sound ledger.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
 - [dead-peers-lines-fill-the-share](dead-peers-lines-fill-the-share.md): The lines for dead peers filled a service's share.
+- [dead-tables-keep-a-disk-at-its-reserve](dead-tables-keep-a-disk-at-its-reserve.md): Replaced records kept an idle node refusing calls for lack of disk.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
 - [deals-count-on-no-route](deals-count-on-no-route.md): Deals counted on no route at their source.
@@ -265,6 +266,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [folders-name-destroys-a-document](folders-name-destroys-a-document.md): Naming an upload's folder as an ID destroyed its document.
 - [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
+- [forgotten-call-is-never-found](forgotten-call-is-never-found.md): The search for a forgotten call began again at each look-up, and never ended.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
@@ -280,6 +282,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-answers-from-a-block-that-it-has-not-noted](gateway-answers-from-a-block-that-it-has-not-noted.md): A gateway answered from blocks of which it was no witness.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
+- [gateway-hangs-at-its-start](gateway-hangs-at-its-start.md): A gateway whose nodes left during its start waited for them in silence.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gateway-with-a-hung-disk-keeps-its-workers](gateway-with-a-hung-disk-keeps-its-workers.md): A gateway with a hung disk kept its workers.
@@ -353,6 +356,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-call-never-crosses-a-very-slow-link](large-call-never-crosses-a-very-slow-link.md): A large call never crossed a very slow link.
 - [large-certificates-exhaust-node-memory](large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
+- [large-manifest-cannot-be-read](large-manifest-cannot-be-read.md): A span's manifest of over 32 MiB was written, and then counted as damaged.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
@@ -830,6 +834,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload.
 - [slow-callee-is-throttled-without-load](slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-directory-fills-with-parts](slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
+- [slow-disk-never-lets-a-node-start](slow-disk-never-lets-a-node-start.md): A node on a slow disk never started after a burst.
 - [slow-finality-leaves-a-worker-idle](slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-finality-stalls-every-workers-call](slow-finality-stalls-every-workers-call.md): A finality over the stall limit stalled every worker's call.
@@ -889,6 +894,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
+- [tables-outgrow-the-descriptors](tables-outgrow-the-descriptors.md): A node could not start once its state had more files than it might open.
 - [tests-fail-on-a-busy-machine](tests-fail-on-a-busy-machine.md): Tests failed on a busy machine.
 - [tests-leave-traces-that-slow-every-start](tests-leave-traces-that-slow-every-start.md): Tests left traces that slowed every later start.
 - [tests-pass-without-their-tools](tests-pass-without-their-tools.md): Tests passed in CI by skipping when their tool was missing.
@@ -904,6 +910,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [token-outgrows-the-charts-memory](token-outgrows-the-charts-memory.md): A token within its limits ended a gateway at the chart's memory.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
+- [too-many-services-halt-a-ledger](too-many-services-halt-a-ledger.md): At about 35,500 services, no node took any block.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
