@@ -143,13 +143,18 @@ func (k *keys) wrap(to *readers, key []byte, name string, content ...[]byte) []b
 // unwrap returns a manifest's sealed content, and its key if it brings that for this node. Anybody may have written it.
 func (k *keys) unwrap(object []byte) (sealed, key []byte, writer identity.PublicKey) {
 	r := codec.NewReader(object)
-	r.Expect(wrappedLine)
-	writer, sealed = r.Hash(), r.Bytes()
+	writer, sealed = readWriter(&r), r.Bytes()
 	pair, label := k.pairWith(writer), fmt.Sprintf("%x", sha256.Sum256(object[:len(object)-r.Len()]))
 	for key == nil && r.Len() > 0 {
 		key, _ = unseal(pair, label, r.Bytes()) // All but one are for other nodes.
 	}
 	return sealed, key, writer
+}
+
+// readWriter reads what comes before the length of a manifest's sealed content.
+func readWriter(r *codec.Reader) identity.PublicKey {
+	r.Expect(wrappedLine)
+	return r.Hash()
 }
 
 // seal binds content to a label, so that one object cannot pass for another.

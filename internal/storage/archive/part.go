@@ -16,6 +16,8 @@ const (
 	// mostObjectBytes is the most that is read of an object, since any node can write it. Only a manifest, or a part
 	// of one heavy block, is larger, up to what nodes can copy from each other.
 	mostObjectBytes, mostHeavyBytes = 32 << 20, 513 << 20
+	// mostKeysBytes holds a manifest's head, and its key for thousands of nodes.
+	mostKeysBytes = 1 << 20
 )
 
 // heavyTurn is held to read more than mostObjectBytes, so that planted objects cannot fill the memory.
@@ -96,6 +98,24 @@ func getHeavy(ctx context.Context, from bucket, o object, mostBytes int64) ([]by
 	if err != nil || len(content) < mostObjectBytes || mostBytes == mostObjectBytes {
 		return content, err
 	}
+	return getInTurn(ctx, from, o, mostBytes)
+}
+
+// getManifest reads past mostObjectBytes only as far as the manifest's head says that it goes.
+func getManifest(ctx context.Context, from bucket, o object) ([]byte, error) {
+	content, err := get(ctx, from, o, mostObjectBytes)
+	if err != nil || len(content) < mostObjectBytes {
+		return content, err
+	}
+	r := codec.NewReader(content)
+	readWriter(&r)
+	if stated := r.UpTo(mostHeavyBytes) + mostKeysBytes; r.Err() == nil && stated > mostObjectBytes {
+		return getInTurn(ctx, from, o, int64(stated))
+	}
+	return content, nil
+}
+
+func getInTurn(ctx context.Context, from bucket, o object, mostBytes int64) ([]byte, error) {
 	select {
 	case heavyTurn <- struct{}{}:
 		defer func() { <-heavyTurn }()

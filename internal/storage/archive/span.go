@@ -104,7 +104,7 @@ func (c *Copy) Pages(ctx context.Context) iter.Seq2[[]byte, error] {
 
 // readManifest also reports whether the manifest would give this node the span's key.
 func (s Span) readManifest(ctx context.Context, o object) (page []byte, opens bool, err error) {
-	content, err := getHeavy(ctx, s.archive.bucket, o, mostHeavyBytes)
+	content, err := getManifest(ctx, s.archive.bucket, o)
 	sealed, key, _ := s.archive.unwrap(content)
 	if err == nil {
 		page, err = unseal(s.key[:], o.name, sealed)
@@ -142,7 +142,7 @@ func (a *Archive) Copies(ctx context.Context, span uint64, versions bool) iter.S
 			if opened[id] || !strings.HasSuffix(rest, manifestSuffix) {
 				continue
 			}
-			content, err := getHeavy(ctx, a.bucket, o, mostHeavyBytes)
+			content, err := getManifest(ctx, a.bucket, o)
 			if err != nil && !IsLoss(err) {
 				yield(nil, objectError(o.name, err))
 				return
