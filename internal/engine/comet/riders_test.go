@@ -47,7 +47,8 @@ func TestNoNumberOfLimitsMakesAManifestThatNodesRefuse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := m.riders.decode(services); got.limits[0].Runs != 64 || string(got.orders) != "orders" || got.passed == nil {
+	got := m.riders.decode(services)
+	if got.limits[0].Runs != 64 || string(got.orders) != "orders" || got.passed == nil {
 		t.Errorf("the first limit is %v, the orders %q and the time %v", got.limits[0], got.orders, got.passed)
 	}
 }
