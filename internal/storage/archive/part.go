@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -20,8 +21,9 @@ const (
 	mostKeysBytes = 1 << 20
 )
 
-// heavyTurn is held to read more than mostObjectBytes, so that planted objects cannot fill the memory.
-var heavyTurn = make(chan struct{}, 1)
+// heavyTurns has a channel for each object.store. It is held to read more than mostObjectBytes, so that planted objects
+// cannot fill the memory, and a store that is slow with one holds up no other.
+var heavyTurns sync.Map
 
 // part is one object of consecutive blocks.
 type part struct {
@@ -116,6 +118,8 @@ func getManifest(ctx context.Context, from bucket, o object) ([]byte, error) {
 }
 
 func getInTurn(ctx context.Context, from bucket, o object, mostBytes int64) ([]byte, error) {
+	turn, _ := heavyTurns.LoadOrStore(o.store, make(chan struct{}, 1))
+	heavyTurn := turn.(chan struct{})
 	select {
 	case heavyTurn <- struct{}{}:
 		defer func() { <-heavyTurn }()
