@@ -44,8 +44,8 @@ func sweepLateDocument(t *testing.T, rules uint32, withHead bool) (*rig, documen
 func TestADocumentThatComesAsItsCallEndsIsNotBarred(t *testing.T) {
 	for _, withHead := range []bool{true, false} {
 		r, id := sweepLateDocument(t, txn.StrayRules, withHead)
-		told := r.ledger.strays
-		if len(r.ledger.log) > 0 || len(told) != 1 || told[0].Index != 1 || string(told[0].Body) != string(id[:])+"bank" {
+		told, want := r.ledger.strays, string(id[:])+"bank"
+		if len(r.ledger.log) > 0 || len(told) != 1 || told[0].Index != 1 || string(told[0].Body) != want {
 			t.Errorf("with a head: %v. The ledger has the erasures %v, and the strays %v", withHead, r.ledger.log, told)
 		}
 	}

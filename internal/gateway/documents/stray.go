@@ -40,8 +40,8 @@ func (k *Keeper) sweepStray(ctx context.Context, name copyName, folder string) (
 	const sizeBytes = 20
 	mark, err := k.shelf.get(ctx, transferMark(name, folder), make([]byte, sizeBytes+limit.NameBytes))
 	digits, peer, _ := strings.Cut(string(mark), " ")
-	size, foreign := strconv.ParseUint(digits, 10, 64)
-	if isLost(err) || err == nil && (foreign != nil || !route.ValidName(peer)) {
+	size, _ := strconv.ParseUint(digits, 10, 64) // No document is empty.
+	if isLost(err) || err == nil && (size == 0 || !route.ValidName(peer)) {
 		return false, nil
 	} else if err != nil {
 		return false, err
