@@ -12,9 +12,9 @@ import (
 )
 
 // An empty node copies a state only on the word of over a third of the validators. If a quorum of them is empty, no
-// such word will come, but the archive has it: so many have signed its checkpoint. A node that fills its disk from there
-// is like one that was put back from a backup, and the ledger goes on in its generation. That takes one node with the
-// last block's precommits. See journal/bugs/three-lost-disks-halt-beside-a-whole-copy.md.
+// such word will come, but the archive has it: so many have signed its checkpoint. A node that fills its disk from
+// there is like one that was put back from a backup, and the ledger goes on in its generation. That takes one node with
+// the last block's precommits. See journal/bugs/three-lost-disks-halt-beside-a-whole-copy.md.
 
 // ErrRefilled ends the run of an empty node for which Config.Refill has made data. It is to be started on that.
 var ErrRefilled = errors.New("it has read its data from the archive")
@@ -71,8 +71,8 @@ func (n *node) endRefill() {
 	}
 }
 
-// refillIsDue reports whether some node claims blocks, and a quorum of the validators is here and empty. Their keys also
-// show that they are in office, since retired ones are deleted.
+// refillIsDue reports whether some node claims blocks, and a quorum of the validators is here and empty. Their keys
+// also show that they are in office, since retired ones are deleted.
 func (n *node) refillIsDue(ctx context.Context) (known Refill, isDue bool) {
 	empty, heard := map[light.Node][][]byte{}, make(chan struct{})
 	known.Reaches = map[generation.Generation]uint64{}

@@ -25,7 +25,7 @@ type doubt struct {
 	lacked, named []string
 	// spared has those that the node lacks no more, since over a third of the validators have heard them.
 	spared map[string]bool
-	// sinceMs is when it first lacked any, which is after every lost block. latestMs is the last that any node has said.
+	// sinceMs is when it first lacked any, which is after every lost block. latestMs is the last that any node gives.
 	sinceMs, latestMs int64
 }
 

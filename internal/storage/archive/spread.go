@@ -48,7 +48,8 @@ func (a *Archive) spreadOver(locations []string) error {
 		stores = append(stores, other)
 	}
 	for _, store := range stores {
-		store.writers = len(slices.DeleteFunc(slices.Clone(locations), func(at string) bool { return at != store.Location }))
+		isAnother := func(location string) bool { return location != store.Location }
+		store.writers = len(slices.DeleteFunc(slices.Clone(locations), isAnother))
 	}
 	if len(stores) > 1 {
 		a.everywhere = a.over(newSpread(stores, quorum.Faulty(len(stores))))

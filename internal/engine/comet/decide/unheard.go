@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"maps"
 	"slices"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -15,13 +14,14 @@ import (
 // it. So no liar gets a call to it saved, or one to another refused, or keeps the sound ones from backing each other.
 func (s *standing) ShareDoubt(own []string) (lacked, named []string) {
 	lackers, knowing := map[string][]bool{}, s.others(func(p *peer) bool { return p.connected && p.HasAsked })
+	var reported []string
 	for _, p := range s.peers {
 		if !p.connected || p.turn == noTurn {
 			continue
 		}
 		for _, ledger := range p.Unheard {
 			if lackers[ledger] == nil {
-				lackers[ledger] = make([]bool, len(s.turns))
+				lackers[ledger], reported = make([]bool, len(s.turns)), append(reported, ledger)
 			}
 			lackers[ledger][p.turn] = true
 		}
@@ -36,7 +36,7 @@ func (s *standing) ShareDoubt(own []string) (lacked, named []string) {
 		return quorum.OverAThird(hearers, len(s.turns))
 	})
 	named = slices.Clone(lacked)
-	for _, ledger := range slices.Sorted(maps.Keys(lackers)) {
+	for _, ledger := range reported {
 		if quorum.OverAThird(marked(lackers[ledger]), len(s.turns)) {
 			named = append(named, ledger)
 		}
