@@ -48,6 +48,7 @@ type shared struct {
 	core   *decide.Node
 	chain  *chain
 	keys   *validatorKeys
+	doubt  doubt
 }
 
 // node is the running process. It tells the core what happens, and does what that decides.
@@ -76,7 +77,6 @@ type node struct {
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog
 	offSite   offSite
-	doubt     doubt
 	greetings greetings
 	plan      plan
 	// signerChanged is raised when an outside key begins or ceases to fail.
@@ -94,6 +94,8 @@ type node struct {
 	// whole says that the history has no gap.
 	whole, tidied                         bool
 	stopSearch, stopCopying, stopBackfill func()
+	// stopRefill is nil unless the node may yet turn to the archive for its data.
+	stopRefill func()
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
@@ -149,6 +151,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	if err := n.start(); err != nil {
 		return err
 	}
+	n.beginRefill()
 	if cfg.InOffice != nil {
 		cfg.InOffice(n.isInOffice)
 	}

@@ -4,6 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // doubt has the peers that a cold start has not waited for, and that may have seen calls which the ledger has lost.
@@ -14,8 +19,14 @@ type doubt struct {
 	asking bool
 	// raised says that the host has been given some.
 	raised bool
-	// fewer, if set, is to take the host's list's place once no later block is known.
+	// fewer, if set, is to take the place of lacked once no later block is known.
 	fewer *[]string
+	// lacked and named are as decide.Node.ShareDoubt last gave them, in order.
+	lacked, named []string
+	// spared has those that the node lacks no more, since over a third of the validators have heard them.
+	spared map[string]bool
+	// sinceMs is when it first lacked any, which is after every lost block. latestMs is the last that any node gives.
+	sinceMs, latestMs int64
 }
 
 // followDoubt comes before the node first answers. A warm start makes no search, so it asks in the background if a
@@ -23,7 +34,7 @@ type doubt struct {
 func (n *node) followDoubt() {
 	if fewer := n.doubt.fewer; fewer != nil && n.core.Proof().Height == 0 {
 		n.doubt.fewer = nil
-		n.host.SetUnheard(*fewer)
+		n.shareDoubt(*fewer)
 	}
 	if n.hasBegun || n.doubt.watched || n.doubt.asking || !n.standsAlone() ||
 		!n.core.HasStarted() || !n.anyDoubts() {
@@ -31,7 +42,7 @@ func (n *node) followDoubt() {
 	}
 	tip := n.searchTip()
 	tip.Running, n.doubt.asking = true, true
-	n.host.SetUnheard(slices.Sorted(maps.Keys(tip.Heads)))
+	n.shareDoubt(slices.Sorted(maps.Keys(tip.Heads)))
 	n.runSearch(n.ctx, tip)
 }
 
@@ -47,8 +58,8 @@ func (n *node) anyDoubts() bool {
 // takeDoubt takes the peers that a search lacks when it lets the node go on.
 func (n *node) takeDoubt(unheard []string) {
 	if !n.doubt.watched && !n.doubt.asking {
-		n.doubt = doubt{watched: true, raised: unheard != nil}
-		n.host.SetUnheard(unheard)
+		n.doubt = doubt{watched: true, raised: unheard != nil, latestMs: n.doubt.latestMs}
+		n.shareDoubt(unheard)
 	}
 }
 
@@ -58,4 +69,64 @@ func (n *node) lessenDoubt(ctx context.Context, unheard []string) {
 		n.doubt.fewer = &unheard
 		return nil
 	})
+}
+
+// shareDoubt takes the peers that the node has not heard itself.
+func (n *node) shareDoubt(unheard []string) {
+	d := &n.doubt
+	unheard = slices.DeleteFunc(slices.Clone(unheard), func(peer string) bool { return d.spared[peer] })
+	if d.lacked, d.named = n.core.ShareDoubt(unheard); d.spared == nil {
+		d.spared = map[string]bool{}
+	}
+	for _, peer := range unheard {
+		_, isLacked := slices.BinarySearch(d.lacked, peer)
+		d.spared[peer] = !isLacked
+	}
+	if d.sinceMs == 0 && len(d.lacked) > 0 {
+		d.sinceMs = time.Now().UnixMilli()
+		d.latestMs = max(d.latestMs, d.sinceMs)
+	}
+	n.host.SetUnheard(d.named)
+}
+
+// hearDoubt follows a sibling's report.
+func (n *node) hearDoubt(report *decide.Report) {
+	n.doubt.latestMs = max(n.doubt.latestMs, report.UnheardSinceMs)
+	if len(n.doubt.named) > 0 || len(report.Unheard) > 0 {
+		n.shareDoubt(n.doubt.lacked)
+	}
+}
+
+// toldDoubt gives the fields of a report. A list that is cut short says nothing of the others.
+func (n *node) toldDoubt() (unheard []string, hasAsked bool) {
+	lacked := n.doubt.lacked
+	return lacked[:min(len(lacked), maxNamed)], n.hasBegun && len(lacked) <= maxNamed
+}
+
+// namedUnheard is for this node's block. A later time only has more keys wait, so it takes any node's word for that.
+func (s *shared) namedUnheard() broker.Unheard {
+	named := s.host.Unheard()
+	named.SinceMs = max(named.SinceMs, s.doubt.latestMs)
+	return named
+}
+
+// omitsUnheard reports whether a block could give an index or deny a key that a peer has, for all that this node knows.
+func (s *shared) omitsUnheard(block *manifest) bool {
+	if len(s.doubt.lacked) == 0 || s.chain.rules < registry.GuardedRules {
+		return false
+	}
+	named := block.riders.decode(s.chain.services).unheard
+	// The host leaves out those that are gone.
+	return s.doubt.isOmittedBy(named, s.host.Unheard().Peers)
+}
+
+// isOmittedBy counts only some peers. A block must name one of them, or it would let every key be withdrawn.
+func (d *doubt) isOmittedBy(named broker.Unheard, peers []string) bool {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer string) bool {
+		_, isLacked := slices.BinarySearch(d.lacked, peer)
+		return !isLacked
+	})
+	isListed := func(peer string) bool { return slices.Contains(named.Peers, peer) }
+	return len(peers) > 0 && (named.SinceMs < d.sinceMs || !slices.ContainsFunc(peers, isListed) ||
+		slices.ContainsFunc(peers, func(peer string) bool { return !named.Has(peer) }))
 }
