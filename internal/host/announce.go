@@ -138,12 +138,13 @@ func (h *Host) proveClaim(p *Publication, height uint64, topic route.Topic) ([]b
 // encrypted to its old key, and the relay then brings the announcement again.
 //
 // A bad one is only counted. It may be a third ledger's, and the relay's stream has other routes to carry.
-func (h *Host) admitAnnouncement(raw []byte) {
+func (h *Host) admitAnnouncement(raw []byte) mempool.Admission {
 	admission := mempool.Invalid
 	if len(raw) > 0 && raw[0] == route.AnnouncementTag {
 		admission = h.admit(raw, origin{client: true}).Admission
 	}
 	h.counts.announcements[admission].Add(1)
+	return admission
 }
 
 // Kept returns the statements and attestation of a block with a rotation or a new encryption key, even after

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -59,8 +61,9 @@ func (s service) ReadTails(
 func (s service) readRoute(
 	ctx context.Context, request *ledgerv1.ReadRouteRequest, hurried bool,
 ) (*ledgerv1.ReadRouteResponse, error) {
-	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
-		s.admitAnnouncement(announcement)
+	var unprovedSince []byte
+	if announced := request.GetAnnouncement(); len(announced) > 0 && s.admitAnnouncement(announced) == mempool.Invalid {
+		unprovedSince = s.followLineage(request)
 	}
 	caller, _ := rpcserver.Caller(ctx)
 	relay := registry.Key(caller)
@@ -88,15 +91,16 @@ func (s service) readRoute(
 			return nil, connect.Errorf(connect.CodeNotFound, "%.80q is not a peer of ledger %s", request.GetPeer(),
 				s.config.Ledger)
 		}
-		response := &ledgerv1.ReadRouteResponse{Head: p.head(request.GetPeer())}
+		response := &ledgerv1.ReadRouteResponse{Head: p.head(request.GetPeer()), UnprovedSince: unprovedSince}
 		after := request.GetAfter()
 		if after >= response.Head.GetSegment() {
 			return response, nil
 		}
 		last := min(response.Head.GetSegment(), after+readSegments)
 		piece := min(pieceBytes, allowed)
+		through := s.firstUnder(p, peer, after, last, request.GetTrustRoot())
 		for size := 0; after < last && size+piece <= allowed; {
-			delivery, segments, err := s.rebuild(ctx, p, peer, after, last, piece, endTurn)
+			delivery, segments, err := s.rebuild(ctx, p, peer, stretch{after, through, last}, piece, endTurn)
 			if err != nil || delivery == nil {
 				return response, err
 			}
@@ -120,10 +124,34 @@ func wishOf(p reading, relay registry.Key, request *ledgerv1.ReadRouteRequest) *
 	return w
 }
 
-// rebuild makes one envelope of the segments that follow after, up to last and to piece bytes at most, and says how
-// many it holds. It calls beforeWait if it may have to wait for the archive.
+// firstUnder returns the first waiting segment that a root has sealed, if a rotation to that root is waiting too, and
+// one delivery can hold all up to there. Otherwise it returns zero. A peer that admitted this ledger after the rotation
+// can check no earlier seal, but that segment's link covers those before it (R14).
+func (h *Host) firstUnder(p reading, peer *registry.Peer, after, last uint64, root []byte) uint64 {
+	room, inOffice := int(peer.Send.DeliveryBytes)-limit.ProofBytes, false
+	for number := after + 1; number <= last && len(root) > 0; number++ {
+		segment, kept := p.Segment(peer.Name, number)
+		if room -= len(segment.Body) + binary.MaxVarintLen32; !kept || room < 0 {
+			break
+		}
+		if inOffice {
+			return number
+		}
+		if segment.Rotation {
+			rotation, _ := h.proveClaim(p.Publication, segment.Height, route.RotationTopic) // A reseal has none.
+			inOffice = bytes.Equal(route.ClaimOfRotation(rotation).Value, root)
+		}
+	}
+	return 0
+}
+
+// A stretch is the segments that follow after, up to last. No delivery of them may end before through.
+type stretch struct{ after, through, last uint64 }
+
+// rebuild makes one envelope of the first segments of a stretch, of piece bytes at most if it can, and says how many it
+// holds. It calls beforeWait if it may have to wait for the archive.
 func (h *Host) rebuild(
-	ctx context.Context, p reading, peer *registry.Peer, after, last uint64, piece int, beforeWait func(),
+	ctx context.Context, p reading, peer *registry.Peer, of stretch, piece int, beforeWait func(),
 ) (delivery []byte, segments uint64, err error) {
 	var (
 		start  route.Hash
@@ -132,17 +160,17 @@ func (h *Host) rebuild(
 	)
 	// The terms promise that one segment always fits, so the first is taken without counting.
 	room := min(piece, int(peer.Send.DeliveryBytes)-limit.ProofBytes)
-	for number := after + 1; number <= last; number++ {
+	for number := of.after + 1; number <= of.last; number++ {
 		segment, kept := p.Segment(peer.Name, number)
 		room -= len(segment.Body) + binary.MaxVarintLen32
-		if !kept || (room < 0 && len(bodies) > 0) {
+		if !kept || (room < 0 && len(bodies) > 0 && number > of.through) {
 			break
 		}
 		if len(bodies) == 0 {
 			start = segment.Previous
 		}
 		bodies, end = append(bodies, segment.Body), segment
-		if segment.Rotation {
+		if segment.Rotation && number >= of.through {
 			break // only the new validators attest what follows (R14)
 		}
 	}
@@ -160,7 +188,7 @@ func (h *Host) rebuild(
 	}
 	if end.Position >= len(block.GetStatements()) {
 		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s",
-			end.Height, h.config.Ledger, after+segments, peer.Name)
+			end.Height, h.config.Ledger, of.after+segments, peer.Name)
 	}
 	return h.encrypt(peer.Name, start, bodies,
 		route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil

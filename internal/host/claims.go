@@ -20,6 +20,7 @@ var (
 		ledgerv1connect.LedgerServiceCarryProcedure:     {RequestBytes: 2 * limit.DeliveryBytes, Bytes: 16 << 20},
 		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
 		ledgerv1connect.LedgerServiceReadTailsProcedure: {RequestBytes: 128 << 10, Bytes: 2 * readBytes},
+		ledgerv1connect.LedgerServiceRotationsProcedure: {RequestBytes: 2 * limit.RootBytes, Bytes: 2 * readBytes},
 		// The switchboard lets it have only a few of these.
 		carriagev1connect.CarriageServiceFetchProcedure:  {RequestBytes: smallRequestBytes, Bytes: 2 << 20},
 		carriagev1connect.CarriageServiceSupplyProcedure: {RequestBytes: carriage.MessageBytes, Bytes: 2 << 20},

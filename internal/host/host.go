@@ -156,6 +156,7 @@ type Host struct {
 	budget     budget
 	turns      turns
 	senders    senders
+	lineages   sync.Map // of *lineage, by peer
 	announcer  announcer
 	ring       *keyring.Ring
 	lastSearch lastSearch

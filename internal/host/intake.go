@@ -273,7 +273,8 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bool) {
 	told, known := in.told[now.Peer]
 	in.told[now.Peer] = now
-	if now.Key != told.Key {
+	// A key that a lineage has proved goes with the root that it began from.
+	if now.Key != told.Key || !now.Root.Equal(told.Root) || now.Frozen != told.Frozen {
 		in.senders.set(now.Peer, now.Key.Public)
 	}
 	notice = cursorOf(now)

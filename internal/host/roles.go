@@ -44,6 +44,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceCarryProcedure:     Relay,
 	ledgerv1connect.LedgerServiceReadRouteProcedure: Relay,
 	ledgerv1connect.LedgerServiceReadTailsProcedure: Relay,
+	ledgerv1connect.LedgerServiceRotationsProcedure: Relay,
 	ledgerv1connect.LedgerServiceSurveyProcedure:    Relay | Member | Reader,
 	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member | Reader,
 	ledgerv1connect.LedgerServiceSubmitProcedure:    Member,

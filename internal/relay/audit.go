@@ -162,7 +162,7 @@ func (l *link) audit() bool {
 		if found.words != "" && (apart > 0 || !found.ofSource && timetable.Interval > 0) {
 			found = l.findFault(s, timetable, apart)
 		}
-		if found.words == "" || l.stream.Load() != s || s.midway() && l.blamesTheLink() {
+		if found.words == "" || l.stream.Load() != s || s.midway() && l.blamesTheLink(s) {
 			return
 		}
 		l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
@@ -179,10 +179,12 @@ func (l *link) audit() bool {
 }
 
 // blamesTheLink is for a node whose news may only be waiting behind a large message. A liar could trickle one, so that
-// is believed only once so many nodes have done it that one is sound.
-func (l *link) blamesTheLink() bool {
-	l.lateMidway[l.client.Node().Name] = time.Now()
-	maps.DeleteFunc(l.lateMidway, func(_ string, at time.Time) bool { return time.Since(at) > slowLinkFor })
+// is believed only once so many nodes have done it that one is sound. The belief lasts to the end of the message,
+// however long that takes.
+func (l *link) blamesTheLink(s *stream) bool {
+	l.lateMidway[l.client.Node().Name] = l.relay.now()
+	heardAt := time.Duration(s.heardAt.Load())
+	maps.DeleteFunc(l.lateMidway, func(_ string, at time.Duration) bool { return heardAt-at > slowLinkFor })
 	return len(l.lateMidway) >= l.client.Witnesses()
 }
 

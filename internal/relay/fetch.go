@@ -112,15 +112,11 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
 	}
 	if len(deliveries) == 0 {
-		if err := t.source.request(ctx, func(ctx context.Context) error {
-			response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
-				Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),
-			})
-			deliveries = response.GetDeliveries()
-			return err
-		}); err != nil {
+		response, err := t.readAlone(ctx, after)
+		if err != nil {
 			return nil, err
 		}
+		deliveries = response.GetDeliveries()
 	}
 	var parcels []decide.Parcel
 	for _, encoded := range deliveries {
@@ -132,4 +128,39 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 			decide.Parcel{After: delivery.Start.Segment, Last: delivery.Seal.Head.Segment, Bytes: encoded})
 	}
 	return parcels, nil
+}
+
+// readAlone brings the source what it may lack of the destination: its key, the rotations that lead to that key, and
+// the root by which it checks the source. It brings one page of rotations, and the next read goes on from there.
+func (t *track) readAlone(ctx context.Context, after uint64) (response *ledgerv1.ReadRouteResponse, err error) {
+	request := &ledgerv1.ReadRouteRequest{
+		Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(), TrustRoot: t.unmetRoot(),
+	}
+	ask := func(ctx context.Context) (err error) {
+		response, err = t.source.client.ReadRoute(ctx, request)
+		return err
+	}
+	if err := t.source.request(ctx, ask); err != nil || len(response.GetUnprovedSince()) == 0 {
+		return response, err
+	}
+	// What has been read may serve without them.
+	_ = t.destination.request(ctx, func(ctx context.Context) error {
+		page, err := t.destination.client.Rotations(ctx, &ledgerv1.RotationsRequest{Since: response.GetUnprovedSince()})
+		request.Rotations = page.GetRotations()
+		return err
+	})
+	if len(request.GetRotations()) > 0 {
+		err = t.source.request(ctx, ask)
+	}
+	return response, err
+}
+
+// unmetRoot is the destination's root for the source, encoded, if the last seal that was checked is not by that root.
+func (t *track) unmetRoot() []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.unmet {
+		return nil
+	}
+	return t.root.Encode()
 }

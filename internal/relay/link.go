@@ -52,14 +52,14 @@ type link struct {
 	inquiredAt atomic.Int64
 	mayAuditAt atomic.Int64
 	// lateMidway has when an audit last found each node at fault in the middle of a message. It belongs to the audit.
-	lateMidway map[string]time.Time
+	lateMidway map[string]time.Duration
 	// These say that audit and expectHead are at work.
 	auditing, expecting atomic.Bool
 }
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
 	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches)}
-	l.lateMidway, l.errands = map[string]time.Time{}, semaphore.NewWeighted(maxErrands)
+	l.lateMidway, l.errands = map[string]time.Duration{}, semaphore.NewWeighted(maxErrands)
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,

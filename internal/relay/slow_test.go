@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
@@ -136,5 +135,7 @@ func TestASlowBacklogComesFromOneNodeAtATime(t *testing.T) {
 			wrong = errors.New("a second node is sending the segment")
 		}
 	}
-	openbug.Shows(t, "A large call may never cross a link of under 8 KiB/s", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

@@ -76,6 +76,8 @@ type stream struct {
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
 	reading  atomic.Pointer[reading]
+	// heardAt is when the last response came.
+	heardAt atomic.Int64
 
 	mu sync.Mutex
 	// unsentName is the relay's, until the first request has taken it.
@@ -190,6 +192,7 @@ func (s *stream) expectGreeting(ctx context.Context) {
 // true: no request was sent before the stream's first or after its last, and echoes come in order.
 func (s *stream) heard(echo time.Duration) (echoed bool) {
 	now := s.now()
+	s.heardAt.Store(int64(now))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.giveUpAt = 0

@@ -37,8 +37,9 @@ type track struct {
 	// from and to are the streams that core was last told of.
 	from, to *stream
 	told     told
-	// root is the destination's trust root for the source.
-	root route.TrustRoot
+	// root is the destination's trust root for the source. unmet says that it did not attest the last seal checked.
+	root  route.TrustRoot
+	unmet bool
 	// These are the other end's announcements that were last offered on from and on to.
 	offeredFrom, offeredTo *[]byte
 	// fetching is the read that is running, if one is.
@@ -224,6 +225,7 @@ func (t *track) verify(parcel decide.Parcel) (route.Cursor, error) {
 		return route.Cursor{}, errors.New("delivery is not of the segment that the source announced")
 	}
 	_, err = t.relay.config.Verifiers.Check(t.root, delivery.Proof)
+	t.unmet = err != nil
 	return delivery.Seal.Head, err
 }
 

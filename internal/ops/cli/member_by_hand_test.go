@@ -51,10 +51,7 @@ func TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved(t *testing.T) {
 	bank, approve := joined(t, "bank", rollOf(port), "--engine", "comet", "--validators", "1", "--block-ms", "100")
 	bank.Succeeds("admin show bank")
 	bank.Expect("admin rotate bank", 0)
-	port.Expect(approve, 0, "admin peer reseal bank port")
-	wrong := failureOfCall(port, "port/echo", "bank/echo")
-
-	bank.Expect("admin peer reseal bank port", 0)
+	port.Expect(approve, 0)
 	port.Eventually("call port/echo bank/echo", "executed")
-	openbug.Shows(t, "A rotation between a newcomer's joining and its admission shuts that route", wrong)
+	bank.Eventually("call bank/echo port/echo", "executed")
 }

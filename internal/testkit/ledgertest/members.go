@@ -42,6 +42,7 @@ func checkRoles(s *session) {
 			"Carry":     errorOf(stream.Receive()),
 			"ReadRoute": errorOf(c.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name})),
 			"ReadTails": tails,
+			"Rotations": errorOf(c.Rotations(s.ctx, &ledgerv1.RotationsRequest{})),
 			"Survey":    errorOf(c.Survey(s.ctx, &ledgerv1.SurveyRequest{})),
 			"Info":      errorOf(c.Info(s.ctx, &ledgerv1.InfoRequest{})),
 			"Submit":    errorOf(c.Submit(s.ctx, &ledgerv1.SubmitRequest{})),
@@ -61,7 +62,7 @@ func checkRoles(s *session) {
 			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}
-	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
+	forRelays := strings.Fields("Carry ReadRoute ReadTails Rotations Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
 		"Query Evidence Pending Unsettled AdminLog Incoming Documents")
 	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending " +

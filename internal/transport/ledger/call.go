@@ -28,6 +28,14 @@ func call[Request proto.Message, Response any](
 
 func callWithin[Request proto.Message, Response any](ctx context.Context, c *Client, patience time.Duration,
 	method func(service, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return callInTurn(ctx, c, patience, func(context.Context) bool { return true }, method, request)
+}
+
+// callInTurn asks no node but the first until awaitTurn has returned. That is false only once its context has ended.
+func callInTurn[Request proto.Message, Response any](ctx context.Context, c *Client, patience time.Duration,
+	awaitTurn func(context.Context) bool, method func(service, context.Context, Request) (Response, error),
+	request Request,
 ) (none Response, _ error) {
 	if len(c.nodes) == 1 && c.believesOne() {
 		response, err := method(c.nodes[0].service, ctx, request)
@@ -71,7 +79,11 @@ func callWithin[Request proto.Message, Response any](ctx context.Context, c *Cli
 			waiting++
 			timer.Reset(patience)
 			go func() {
-				wake.Deepen()
+				if wake.Deepen(); index != from.index && !awaitTurn(ctx) {
+					ended := connect.NewError(codeOfEnd(ctx), ctx.Err().Error()).WithCause(ctx.Err())
+					answers <- answer{index: index, err: ended}
+					return
+				}
 				link, size := c.nodes[index].link.Mux, proto.Size(request)
 				if delay := c.stay.Load().uploadDelay(index, size, link.Trip()); delay > 0 {
 					wake.Sleep(ctx, delay)
@@ -115,14 +127,14 @@ func unconfirmed(err error) error {
 	return err
 }
 
-// ReadRoute returns deliveries that continue an outgoing route.
-func (c *Client) ReadRoute(
-	ctx context.Context, request *ledgerv1.ReadRouteRequest,
-) (*ledgerv1.ReadRouteResponse, error) {
-	return call(ctx, c, service.ReadRoute, request)
-}
-
 // Survey returns every head and cursor.
 func (c *Client) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 	return call(ctx, c, service.Survey, request)
+}
+
+// Rotations returns proofs, which it does not check, of the rotations that follow a trust root.
+func (c *Client) Rotations(
+	ctx context.Context, request *ledgerv1.RotationsRequest,
+) (*ledgerv1.RotationsResponse, error) {
+	return call(ctx, c, service.Rotations, request)
 }

@@ -198,6 +198,7 @@ var answerBytes = map[string]int{
 	ledgerv1connect.LedgerServiceCarryProcedure:     limit.DeliveryBytes,
 	ledgerv1connect.LedgerServiceReadRouteProcedure: 2 * limit.DeliveryBytes,
 	ledgerv1connect.LedgerServiceReadTailsProcedure: 2 * limit.DeliveryBytes,
+	ledgerv1connect.LedgerServiceRotationsProcedure: 2 * limit.RotationPageBytes,
 }
 
 // entryNodes is how many of a ledger's nodes its clients start with, unless it takes more to include a sound one.

@@ -74,6 +74,8 @@ const (
 	AnnouncedRotations = 8
 	// AnnouncementBytes holds that many, each with its root and proof, and the proof of the key.
 	AnnouncementBytes = (AnnouncedRotations + 1) * (RootBytes + ProofBytes)
+	// RotationPageBytes bounds the earlier rotations that a relay brings at a time. Any one fits.
+	RotationPageBytes = RootBytes + ProofBytes
 )
 
 // What the terms between two ledgers may allow.

@@ -55,3 +55,27 @@ func (t *Trust) check(verifiers *Verifiers, topic Topic, encoded []byte) (Claim,
 	_, err = verifiers.Check(t.Root, proof)
 	return claim, err
 }
+
+// Advance moves t.Root along those of some rotations, encoded Proofs, that lead on from it after a height. It returns
+// the height of the last that it took, or the one given.
+func (t *Trust) Advance(verifiers *Verifiers, after uint64, untrusted [][]byte) uint64 {
+	for _, rotation := range untrusted {
+		if claim := ClaimOfRotation(rotation); claim.Height <= after {
+			continue
+		}
+		claim, err := t.check(verifiers, RotationTopic, rotation)
+		root, malformed := DecodeTrustRoot(claim.Value)
+		if err != nil || malformed != nil || root.Kind != t.Root.Kind {
+			break
+		}
+		t.Root, after = root, claim.Height
+	}
+	return after
+}
+
+// ClaimOfRotation returns what an encoded Proof of a rotation says, unchecked. It is zero if that is malformed.
+func ClaimOfRotation(rotation []byte) Claim {
+	r := codec.NewReader(rotation)
+	claim, _ := DecodeClaim(RotationTopic, ReadProof(&r).Statement)
+	return claim
+}

@@ -105,24 +105,17 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 func (a *Announcement) Since(root TrustRoot) []byte {
 	first := 0
 	for i, rotation := range a.rotations {
-		if bytes.Equal(rootIn(rotation), root.Encode()) {
+		if bytes.Equal(ClaimOfRotation(rotation).Value, root.Encode()) {
 			first = i + 1
 		}
 	}
 	return EncodeAnnouncement(a.rotations[first:], a.proof)
 }
 
-// rootIn returns the encoded root that a rotation's proof claims.
-func rootIn(rotation []byte) []byte {
-	r := codec.NewReader(rotation)
-	claim, _ := DecodeClaim(RotationTopic, ReadProof(&r).Statement)
-	return claim.Value
-}
-
 // CheckKind returns ErrProof if any of its rotations is to another kind of root, as no ledger's is (R14).
 func (a *Announcement) CheckKind(kind string) error {
 	for _, rotation := range a.rotations {
-		if root, err := DecodeTrustRoot(rootIn(rotation)); err == nil && root.Kind != kind {
+		if root, err := DecodeTrustRoot(ClaimOfRotation(rotation).Value); err == nil && root.Kind != kind {
 			return fmt.Errorf("%w: a rotation changes the kind of trust root", ErrProof)
 		}
 	}

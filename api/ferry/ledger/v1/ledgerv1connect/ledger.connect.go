@@ -31,6 +31,8 @@ const (
 	LedgerServiceReadRouteProcedure = "/ferry.ledger.v1.LedgerService/ReadRoute"
 	// LedgerServiceReadTailsProcedure is the procedure name of the LedgerService's ReadTails RPC.
 	LedgerServiceReadTailsProcedure = "/ferry.ledger.v1.LedgerService/ReadTails"
+	// LedgerServiceRotationsProcedure is the procedure name of the LedgerService's Rotations RPC.
+	LedgerServiceRotationsProcedure = "/ferry.ledger.v1.LedgerService/Rotations"
 	// LedgerServiceSurveyProcedure is the procedure name of the LedgerService's Survey RPC.
 	LedgerServiceSurveyProcedure = "/ferry.ledger.v1.LedgerService/Survey"
 	// LedgerServiceInfoProcedure is the procedure name of the LedgerService's Info RPC.
@@ -89,6 +91,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ReadTails"),
 			Procedure:  LedgerServiceReadTailsProcedure,
+		}
+	})
+	ledgerServiceRotationsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Rotations"),
+			Procedure:  LedgerServiceRotationsProcedure,
 		}
 	})
 	ledgerServiceSurveySpec = sync.OnceValue(func() connect.Spec {
@@ -227,6 +236,8 @@ type LedgerServiceClient interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
 	ReadTails(context.Context, *v1.ReadTailsRequest) (LedgerServiceReadTailsClientStream, error)
+	// Rotations proves the first of this ledger's rotations that follow a trust root. For relays.
+	Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -371,6 +382,8 @@ type LedgerServiceHandler interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
 	ReadTails(context.Context, *v1.ReadTailsRequest, LedgerServiceReadTailsServerStream) error
+	// Rotations proves the first of this ledger's rotations that follow a trust root. For relays.
+	Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -413,6 +426,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceCarrySpec(), Handler: adapter.carry},
 		connect.Method{Spec: ledgerServiceReadRouteSpec(), Handler: adapter.readRoute},
 		connect.Method{Spec: ledgerServiceReadTailsSpec(), Handler: adapter.readTails},
+		connect.Method{Spec: ledgerServiceRotationsSpec(), Handler: adapter.rotations},
 		connect.Method{Spec: ledgerServiceSurveySpec(), Handler: adapter.survey},
 		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceSubmitSpec(), Handler: adapter.submit},
@@ -518,6 +532,10 @@ func (UnimplementedLedgerServiceHandler) ReadTails(context.Context, *v1.ReadTail
 	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.ReadTails is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Rotations is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Survey is not implemented")
 }
@@ -616,6 +634,14 @@ func (c *ledgerServiceClient) ReadTails(ctx context.Context, req *v1.ReadTailsRe
 		return LedgerServiceReadTailsClientStream{}, err
 	}
 	return LedgerServiceReadTailsClientStream{stream: stream}, nil
+}
+
+func (c *ledgerServiceClient) Rotations(ctx context.Context, req *v1.RotationsRequest) (*v1.RotationsResponse, error) {
+	var res v1.RotationsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceRotationsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *ledgerServiceClient) Survey(ctx context.Context, req *v1.SurveyRequest) (*v1.SurveyResponse, error) {
@@ -786,6 +812,18 @@ func (h ledgerServiceHandler) readTails(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return h.svc.ReadTails(ctx, &req, LedgerServiceReadTailsServerStream{stream: stream})
+}
+
+func (h ledgerServiceHandler) rotations(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RotationsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Rotations(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h ledgerServiceHandler) survey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
