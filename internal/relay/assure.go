@@ -10,6 +10,7 @@ import (
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
@@ -25,6 +26,7 @@ const (
 	bringEvery = time.Second
 	// assuranceBytes holds the words of several hundred nodes.
 	assuranceBytes = 64 << 10
+	challengeBytes = 32
 )
 
 type assurer = sightingv1connect.SightingServiceClient
@@ -36,27 +38,30 @@ func (t *track) assure(now time.Duration) {
 	}
 	t.assuring = true
 	t.relay.workers.Go(func() {
-		convey(t.source, t.destination)
+		convey(t.source, t.destination, t.destination.nodes, nil)
 		// Slow errands of several relays thus fall out of step.
 		t.step(func(end time.Duration) { t.assuring, t.mayAssureAt = false, now+assureRest+rand.N(2*(end-now)+1) })
 	})
 }
 
-// convey takes the words of a source's nodes to each of the destination's, since any may propose.
-func convey(from, to *link) {
+// convey takes the words of a source's nodes to each of the destination's, since any may propose. One that finds them
+// too old by its clock gets others, which answer its challenge.
+func convey(from, to *link, nodes []ledger.Node, challenge []byte) {
 	var mu sync.Mutex
+	var challengers sync.Map
 	words, brought := map[string]*sightingv1.AssureResponse{}, 0
 	var working sync.WaitGroup
 	defer working.Wait()
 	asked := make(chan struct{})
 	working.Go(func() {
 		defer close(asked)
-		from.withEachNode(func(ctx context.Context, node assurer, name string) {
-			word, _ := node.Assure(ctx, &sightingv1.AssureRequest{Peer: to.name}) // One that fails gives no word.
+		from.relay.withEach(from.nodes, func(ctx context.Context, client assurer, node ledger.Node) {
+			// One that fails gives no word.
+			word, _ := client.Assure(ctx, &sightingv1.AssureRequest{Peer: to.name, Challenge: challenge})
 			if signature := word.GetSignature(); len(signature) == ed25519.SignatureSize {
 				mu.Lock()
 				defer mu.Unlock()
-				words[name] = &sightingv1.AssureResponse{TimeUnixMs: word.GetTimeUnixMs(), Signature: signature}
+				words[node.Name] = &sightingv1.AssureResponse{TimeUnixMs: word.GetTimeUnixMs(), Signature: signature}
 			}
 		})
 	})
@@ -72,25 +77,31 @@ func convey(from, to *link) {
 		if len(request.GetAssurances()) > brought {
 			brought = len(request.GetAssurances())
 			working.Go(func() {
-				// A node that still lacks them says so at the next summons.
-				to.withEachNode(func(ctx context.Context, node assurer, _ string) { _, _ = node.Bring(ctx, request) })
+				to.relay.withEach(nodes, func(ctx context.Context, client assurer, node ledger.Node) {
+					reply, _ := client.Bring(ctx, request) // A node that still lacks them says so at the next summons.
+					if asked := reply.GetChallenge(); challenge == nil && len(asked) > 0 && len(asked) <= challengeBytes {
+						if _, again := challengers.LoadOrStore(node.Name, true); !again {
+							convey(from, to, []ledger.Node{node}, asked)
+						}
+					}
+				})
 			})
 		}
 	}
 }
 
-func (l *link) withEachNode(ask func(_ context.Context, node assurer, name string)) {
-	ctx, cancel := context.WithTimeout(l.relay.ctx, assureWithin)
+func (r *relay) withEach(nodes []ledger.Node, ask func(context.Context, assurer, ledger.Node)) {
+	ctx, cancel := context.WithTimeout(r.ctx, assureWithin)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, node := range l.nodes {
+	for _, node := range nodes {
 		asking.Go(func() {
 			client, err := rpc.NewMuxClient(rpc.ClientConfig{
-				Address: node.Address, Server: node.Key, Key: l.relay.config.Key, MaxMessageBytes: assuranceBytes,
+				Address: node.Address, Server: node.Key, Key: r.config.Key, MaxMessageBytes: assuranceBytes,
 			})
 			if err == nil {
 				defer client.Close()
-				ask(ctx, sightingv1connect.NewSightingServiceClient(client.Client), node.Name)
+				ask(ctx, sightingv1connect.NewSightingServiceClient(client.Client), node)
 			}
 		})
 	}

@@ -6,7 +6,12 @@ Many moves were 15.0 s apart. A new stream's greeting had that long, even while 
 Bytes that move now earn the greeting time, as they do other answers. The cost is that a faulty node which sends other bytes can hold a relay for a minute more.
 `TestAGreetingIsAwaitedForLongerWhileItsConnectionMoves` in `internal/relay` shows it.
 
-Part of the bug is open. With more than 16 segments waiting, a relay reads by `ReadRoute`. That asks a second node when the first is left, or after 30 s, and lets the first go on. `ReadTails` does not, so a first test with no small calls showed nothing.
-`TestASlowBacklogComesFromOneNodeAtATime` is expected to fail: the relay leaves a node that is slow to answer, and then two nodes send the segment. It fails with the 30 s raised to an hour too.
-Two copies on such a link each get less than the 4 KiB/s that keep a stream. That would explain the moves after 9 and 40 s, but they have not been traced on real processes.
-A fix would keep one copy moving at a time. It must not let a faulty node keep a read for ever, and has not been tried.
+There were three more causes. The first was seen in the test, and the others were read.
+
+- A relay that left a node cancelled its read, but the node had written the answer already, and it went on filling the link. The relay now hangs up on a node that it leaves during a read.
+- `ReadRoute` asked a second node after 30 s, however well the first was doing. It now waits while a message is coming at 4 KiB/s, for up to 32 MiB.
+- A relay's belief that the link is slow lapsed after five minutes, and it then left its node. So no answer of over about 1.8 MB could cross at 6 KiB/s. The belief now lasts to the end of the message.
+
+**Cost.** A faulty node that keeps a message coming at just 4 KiB/s can hold one relay's read of a backlog for longer than 30 s, as it already could the read of a tail. An audit still leaves it unless enough nodes have been as slow.
+
+**Test.** `TestASlowBacklogComesFromOneNodeAtATime` was the expected failure. It carries 300 KiB at 6 KiB/s in 54 s. `TestALinkIsBlamedToTheEndOfAMessage` shows the last cause.

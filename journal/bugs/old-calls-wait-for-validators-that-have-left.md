@@ -4,5 +4,11 @@ An independent tester, a model, stopped the relays for 35 s. The source saved a 
 
 A source's word takes a quorum of the seats in its route's root, and the rotation waits behind the held delivery. The fix for [a newcomer's calls](newcomers-call-waits-for-its-spares.md) brought this case, though a fall to one seat stalled before it too.
 
-It is open. The smaller of the root's seats and the network file's would end it, but a founder that has grown from one validator could then be vouched for by one faulty spare, and its refunded calls would run.
-The fix is kept, since the newcomer's stall needs no change of seats. `TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum` is expected to fail.
+**Fix.** If too few nodes have denied a settlement after a second, the asking node follows the source's rotations from the route's root, as a light client does. The denials then count if their nodes prove that they hold a quorum of the seats in office.
+
+Two others were rejected. With the smaller of the root's seats and the network file's, one faulty spare could vouch for a founder that has grown from one validator.
+With rotations and no proof of seats, a spare could show only those that lead to a time of few seats.
+
+**Cost.** One more handshake with each of the source's nodes, for a question that has fallen short. A word that only a relay can bring still goes by the route's root.
+
+**Test.** `TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum` now runs on real processes. It used to ask that the count for the route's root be lower, which is the first of the rejected fixes.

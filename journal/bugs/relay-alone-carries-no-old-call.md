@@ -4,6 +4,12 @@ An independent tester, a model, found it in the fix that has [a call wait for it
 
 **Cause.** The relay could not bring enough fresh signatures.
 
-**Fix.** Without spares, over a third of the nodes are now enough. **The rest is open.** An older program has no such word to give, and its manual already has nodes reach each other. A nonce would do without clocks, and is not built.
+**Fix.** Without spares, over a third of the nodes are now enough. A node that finds their words too old by its clock answers with a random challenge, and the relay has the source's nodes sign that.
+Such a word is dated by when the node drew the challenge, so no two clocks are compared.
 
-**Tests.** `TestASourceNeedsNoMoreNodesThanItsValidatorsQuorum` shows the fix. `TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock` shows what is left.
+No fix exists for a relay that reaches fewer nodes: all of those may be faulty, and may deny a settlement that has refunded the call. A relay or source of 0.7.0 signs no challenge.
+
+**Cost.** While clocks differ, each of the destination's nodes costs the relay a handshake with each of the source's, about twice a minute.
+
+**Tests.** `TestASourceNeedsNoMoreNodesThanItsValidatorsQuorum`, `TestARelayHasEachNodesChallengeAnsweredOnce` and `TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock`.
+The last used to ask that a word which is dated a minute ago should count, and that would have let a relay replay any old word. No test sets the clocks of real processes apart.

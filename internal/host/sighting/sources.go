@@ -29,6 +29,7 @@ type source struct {
 	dueAt time.Time
 	// held is when a delivery was last found to wait for the peer.
 	held, warned time.Time
+	challenge    challenge
 }
 
 // sourceOf needs the lock, as isWithin does.
@@ -56,16 +57,19 @@ func (b *Book) Assured(peer string, segment uint64, at time.Time) {
 	}
 }
 
-func (b *Book) assure(peer string, at time.Time) {
+// assure reports whether the peer's calls may now be run.
+func (b *Book) assure(peer string, at time.Time) bool {
 	v := &b.vigil
 	v.lock()
 	defer v.mu.Unlock()
-	if s := v.sourceOf(peer); at.After(s.assured) {
+	s := v.sourceOf(peer)
+	if at.After(s.assured) {
 		if s.assured = at; v.isWithin(at, assuredFor) && !s.held.IsZero() {
 			s.held = time.Time{}
 			wake.Raise(b.config.Released)
 		}
 	}
+	return v.isWithin(s.assured, assuredFor)
 }
 
 // Holds reports whether a delivery must stay out of blocks, since its source may have settled what it brings. Receipts

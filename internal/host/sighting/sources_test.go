@@ -171,19 +171,35 @@ func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
 	})
 }
 
+// A word that is dated a minute ago may be as old, so only an answer to this node's last challenge stands for it.
 func TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b, key, saidMs := amongSilentMembers(t), identity.NewKey(), time.Now().Add(-time.Minute).UnixMilli()
-		b.config.NodesOf = func(string, route.TrustRoot) ([]ledger.Node, int) {
-			return []ledger.Node{{Name: "node", Key: identity.Public(key)}}, 1
-		}
-		words := map[string]*sightingv1.AssureResponse{
-			"node": {TimeUnixMs: saidMs, Signature: ed25519.Sign(key, assurance("bank", "port", saidMs))},
-		}
-		_, wrong := service{b}.Bring(t.Context(), &sightingv1.BringRequest{Source: "bank", Assurances: words})
-		if b.IsAsking("bank") {
-			wrong = errors.New("the word that the relay has just fetched does not count")
-		}
-		openbug.Shows(t, "A relay alone may not carry old calls between ledgers whose nodes are cut off", wrong)
-	})
+	meanwhile := map[string]func(*Book, []byte) []byte{
+		"nothing":           func(_ *Book, challenge []byte) []byte { return challenge },
+		"no challenge":      func(*Book, []byte) []byte { return nil },
+		"a guess":           func(*Book, []byte) []byte { return make([]byte, 16) },
+		"another challenge": func(b *Book, _ []byte) []byte { return b.vigil.challengeTo("customs") },
+		"a long wait":       func(_ *Book, challenge []byte) []byte { time.Sleep(assuredFor); return challenge },
+	}
+	for name, then := range meanwhile {
+		synctest.Test(t, func(t *testing.T) {
+			b, key, saidMs := amongSilentMembers(t), identity.NewKey(), time.Now().Add(-time.Minute).UnixMilli()
+			go b.KeepVigil(t.Context())
+			b.config.NodesOf = func(string, route.TrustRoot) ([]ledger.Node, int) {
+				return []ledger.Node{{Name: "node", Key: identity.Public(key)}}, 1
+			}
+			bring := func(text []byte) []byte {
+				word := &sightingv1.AssureResponse{TimeUnixMs: saidMs, Signature: ed25519.Sign(key, text)}
+				reply, _ := service{b}.Bring(t.Context(), &sightingv1.BringRequest{
+					Source: "bank", Assurances: map[string]*sightingv1.AssureResponse{"node": word},
+				})
+				return reply.GetChallenge()
+			}
+			if challenge := then(b, bring(assurance("bank", "port", saidMs))); challenge != nil {
+				bring(answer("bank", "port", challenge))
+			}
+			if assured := !b.IsAsking("bank"); assured != (name == "nothing") {
+				t.Errorf("after %s, assured is %v", name, assured)
+			}
+		})
+	}
 }

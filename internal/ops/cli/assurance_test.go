@@ -68,3 +68,20 @@ func TestARelayBringsTheWordOfASourceThatTheNodesDoNotReach(t *testing.T) {
 		o.Eventually("trace old --from bank", "executed")
 	})
 }
+
+// The route cannot hear of the rotation before the old call, and its root would take two of the three nodes.
+func TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum(t *testing.T) {
+	port := soleMember(t, "--engine", "comet", "--validators", "2")
+	port.Eventually("admin node add port port.node2 "+spareAddress(port)+" --consensus "+spareAddress(port), "record: 1")
+	bank, approve := joined(t, "bank", rollOf(port), "--engine", "sim")
+	port.Expect(approve, 0)
+	port.Eventually("call port/echo bank/echo", "executed")
+
+	// The pause outlasts the rotation, so the node then counts no earlier word.
+	bank.Pause(bank.Group.Process("bank.node0"))
+	port.OK("call", "port/echo", "bank/echo", "--key", "old", "--detach", "--timeout", "1h")
+	port.OK("admin", "rotate", "port", "--validators", port.Network().Ledger("port").Validators[0].String())
+	port.Stop("port.node1")
+	bank.Must(bank.Group.Process("bank.node0").Signal(syscall.SIGCONT))
+	port.Eventually("trace old --from port", "executed")
+}

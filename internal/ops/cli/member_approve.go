@@ -174,7 +174,8 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 		}
 		if part, err := netfile.PartOf(newcomer.Record); err == nil && change.Height > 0 &&
 			!part.TrustRoot(&part.Ledgers[0], part.Ledgers[0].Validators).Equal(newcomer.Root) {
-			steps = append(steps, fmt.Sprintf("%[1]s, which has rotated, runs `ferry admin peer reseal %[1]s %[2]s`",
+			steps = append(steps, fmt.Sprintf(
+				"if calls wait from before its rotation, %[1]s runs `ferry admin peer reseal %[1]s %[2]s`",
 				name, change.Ledger))
 		}
 		_ = s.asAdmin(change.Ledger, func(client *admin.Admin) error { // This is only advice.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
@@ -54,4 +56,16 @@ func TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved(t *testing.T) {
 	port.Expect(approve, 0)
 	port.Eventually("call port/echo bank/echo", "executed")
 	bank.Eventually("call bank/echo port/echo", "executed")
+}
+
+func TestANewcomerGetsTheCallsOfAMemberThatRotatedBeforeAdmittingIt(t *testing.T) {
+	port := soleMember(t, "--engine", "comet", "--validators", "1")
+	bank, approve := joined(t, "bank", rollOf(port), "--engine", "sim")
+	port.Expect("admin rotate port", 0)
+	trust := regexp.MustCompile("admin peer trust [^`]*").FindString(port.OK(strings.Fields(approve)...))
+	wrong := failureOfCall(port, "port/echo", "bank/echo")
+
+	bank.Succeeds(trust)
+	port.Eventually("call port/echo bank/echo", "executed")
+	openbug.Shows(t, "A member's rotation between a newcomer's joining and its admission shuts that route", wrong)
 }

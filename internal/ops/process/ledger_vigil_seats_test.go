@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -43,17 +42,4 @@ func TestASourceNeedsNoMoreNodesThanItsValidatorsQuorum(t *testing.T) {
 			t.Errorf("%s needs %d nodes, not %d", name, got, c.want)
 		}
 	}
-}
-
-// The source has gone from five seats to four, and its route cannot hear of that before the old calls. Three nodes run.
-func TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum(t *testing.T) {
-	peer := &netfile.Ledger{Engine: "comet", Validators: make([]identity.PublicKey, 4)}
-	for i := range 6 {
-		peer.Nodes = append(peer.Nodes, netfile.Node{Name: fmt.Sprint("ship.node", i), ConsensusAddress: "set"})
-	}
-	var wrong error
-	if got := enoughToDeny(peer, route.TrustRoot{Data: make([]byte, 5*ed25519.PublicKeySize)}); got > 3 {
-		wrong = fmt.Errorf("its word takes %d nodes", got)
-	}
-	openbug.Shows(t, "Old calls can wait for validators that have left", wrong)
 }

@@ -34,6 +34,8 @@ type Peer struct {
 	// key opens what the world's ledger sends, and Announcement shows that ledger its public half.
 	key          *envelope.Key
 	Announcement []byte
+	// Rotations are the proofs of all its rotations, of which the Announcement has none.
+	Rotations [][]byte
 	// forged is the last segment that Forge made.
 	forged route.Cursor
 }
@@ -142,6 +144,9 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 	must(p.t, err)
 	if at := slices.IndexFunc(out.Statements, route.KeyTopic.Matches); at >= 0 {
 		p.Announcement = route.EncodeAnnouncement(nil, commitment.Prove(at, attestation).Append(nil))
+	}
+	if at := slices.IndexFunc(out.Statements, route.RotationTopic.Matches); at >= 0 {
+		p.Rotations = append(p.Rotations, commitment.Prove(at, attestation).Append(nil))
 	}
 	for i, segment := range out.Segments {
 		deliveries = append(deliveries,

@@ -769,8 +769,10 @@ func (x *KeptResponse) GetHeight() uint64 {
 }
 
 type AssureRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// That of a BringResponse, to be signed in place of the time.
+	Challenge     []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *AssureRequest) GetPeer() string {
 		return x.Peer
 	}
 	return ""
+}
+
+func (x *AssureRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
 }
 
 type AssureResponse struct {
@@ -920,7 +929,9 @@ func (x *BringRequest) GetAssurances() map[string]*AssureResponse {
 }
 
 type BringResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the words are too old by this node's clock, which may differ from theirs. Words that sign it need no clock.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +964,13 @@ func (x *BringResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BringResponse.ProtoReflect.Descriptor instead.
 func (*BringResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BringResponse) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
 }
 
 var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
@@ -999,9 +1017,10 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06except\x18\x01 \x01(\tR\x06except\"&\n" +
 	"\fKeptResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\"#\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"A\n" +
 	"\rAssureRequest\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\"P\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1c\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\"P\n" +
 	"\x0eAssureResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x1c\n" +
@@ -1013,8 +1032,9 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"assurances\x1a`\n" +
 	"\x0fAssurancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
-	"\x05value\x18\x02 \x01(\v2!.ferry.sighting.v1.AssureResponseR\x05value:\x028\x01\"\x0f\n" +
-	"\rBringResponse2\xd5\x05\n" +
+	"\x05value\x18\x02 \x01(\v2!.ferry.sighting.v1.AssureResponseR\x05value:\x028\x01\"-\n" +
+	"\rBringResponse\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge2\xd5\x05\n" +
 	"\x0fSightingService\x12_\n" +
 	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
 	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12P\n" +
