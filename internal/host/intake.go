@@ -274,7 +274,7 @@ func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bo
 	told, known := in.told[now.Peer]
 	in.told[now.Peer] = now
 	// A key that a lineage has proved goes with the root that it began from.
-	if now.Key != told.Key || !now.Root.Equal(told.Root) || now.Frozen != told.Frozen {
+	if now.Key != told.Key || known && (!now.Root.Equal(told.Root) || now.Frozen != told.Frozen) {
 		in.senders.set(now.Peer, now.Key.Public)
 	}
 	notice = cursorOf(now)
