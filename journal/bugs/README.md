@@ -112,6 +112,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancelled-row-in-line-is-executed](cancelled-row-in-line-is-executed.md): A PostgreSQL row that had waited for 17 s was paid despite its cancel.
 - [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [certificate-with-a-bom-is-refused](certificate-with-a-bom-is-refused.md): PEM files as PowerShell saves them had "no PEM data".
@@ -1020,6 +1021,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
+- [withdrawn-rows-outcome-waits-for-earlier-rows](withdrawn-rows-outcome-waits-for-earlier-rows.md): A cancelled row's outcome waited behind earlier rows, and a replay put it at its withdrawal.
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.

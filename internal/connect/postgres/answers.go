@@ -36,7 +36,7 @@ func (l *line) land(ctx context.Context, page []flight) error {
 		stop := l.reportDelay(ctx)
 		answers, broken := l.gather(ctx, page)
 		stop()
-		failed := l.record(ctx, page, answers)
+		failed := l.record(ctx, l.sending, page, answers)
 		for _, a := range answers {
 			failed = cmp.Or(failed, a.err)
 		}
@@ -80,11 +80,7 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 		a := &answers[i]
 		var saved client.Saved
 		switch {
-		case f.Verb == "withdraw":
-			a.verdict, a.reason = notSaved, connect.Word(ferryv1.Cause_CAUSE_WITHDRAWN)
-			a.detail = "it was cancelled before it left"
-			continue
-		case f.Verb == "recall":
+		case f.Verb == "withdraw", f.Verb == "recall":
 			continue
 		case f.Verb != "call":
 			// A cancel must not overtake its call.
@@ -167,7 +163,7 @@ func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
 	return err
 }
 
-func (l *line) record(ctx context.Context, page []flight, answers []answer) error {
+func (l *line) record(ctx context.Context, setback *connect.Setback, page []flight, answers []answer) error {
 	var ordinals []int64
 	var indexes []uint64
 	var verdicts, reasons, details, documents []string
@@ -176,7 +172,7 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	for i, a := range answers {
 		if a.err == nil {
 			ordinals, indexes = append(ordinals, page[i].Ordinal), append(indexes, a.index)
-			if page[i].Verb == "call" {
+			if page[i].Verb == "call" || a.verdict != "" {
 				l.recalls.Load().answered(page[i].Key)
 			}
 			verdicts, reasons = append(verdicts, a.verdict), append(reasons, a.reason)
@@ -187,7 +183,7 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	if len(ordinals) == 0 {
 		return nil
 	}
-	err := l.sending.Try(ctx, func(crowd int) error {
+	err := setback.Try(ctx, func(crowd int) error {
 		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
 			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results, documents)
 		return err

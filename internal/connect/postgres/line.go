@@ -171,10 +171,12 @@ func (l *line) run(ctx context.Context) {
 		recalls := newRecalls()
 		l.recalls.Store(recalls)
 		l.flying, l.unsent, l.doubted, l.kept = map[int64]bool{}, nil, "", map[string]bool{}
-		l.lines.Go(func() { interrupt(l.awaitStuckRecall(chained, recalls)) })
+		l.lines.Go(func() { interrupt(l.followRecalls(chained, recalls)) })
 		fence := l.fence.Load()
 		interrupt(l.chain(chained, growth))
 		switch err := l.passFence(ctx, fence, context.Cause(chained)); {
+		case errors.Is(err, errRecalled):
+			growth = 0 // An earlier attempt at any row may still wait at a gateway, so all are followed again.
 		case errors.Is(err, errOutdated):
 			growth = quickGrowth
 		case errors.Is(err, errRefused):
@@ -264,6 +266,7 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 				return page, ctx.Err()
 			}
 			f.Body, f.LegBodies = nil, nil
+			l.recalls.Load().sent(f.row)
 		}
 		page, l.unsent = append(page, f), l.unsent[1:]
 	}
@@ -309,24 +312,7 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 	if err := readying.Wait(); err != nil {
 		return err
 	}
-	var asking errgroup.Group
-	for i, r := range rows {
-		if r.Verb != "withdraw" {
-			continue
-		}
-		l.requests <- struct{}{}
-		asking.Go(func() error {
-			defer func() { <-l.requests }()
-			status, err := l.ledger.Withdraw(ctx, l.Service, r.Key)
-			if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
-				rows[i].Verb = "call" // Its answer says whether the key's call is this one.
-			} else if r.InDoubt {
-				return l.placeUnsaved(ctx, l.name, r.Ordinal, status.WithdrawnHeight)
-			}
-			return err
-		})
-	}
-	return asking.Wait()
+	return l.withdraw(ctx, rows)
 }
 
 // read takes no row that is newer than the last news. Such a row might follow one whose ordinal is below unread.

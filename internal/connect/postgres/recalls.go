@@ -1,16 +1,25 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/connect"
 )
 
-// The client keeps a row through an outage, and then sends it. So a chain that is stuck with a row which has since been
-// cancelled begins again. That costs the pair several round trips, and a chain that moves is therefore left alone: its
-// row has left, and the cancel follows it.
+// The client keeps a row through an outage, and then sends it, and a gateway keeps one while its peer has no room. So a
+// row that is stuck and has since been cancelled has its key withdrawn. If it may not have reached a gateway, its chain
+// begins again first. A chain that moves is left alone: its row has left, and the cancel follows it.
+
+// errRecalled ends a chain that may yet send a cancelled row.
+var errRecalled = errors.New("a row has been cancelled")
 
 const (
 	// A row is stuck after so long while the ledger is out of reach, and after reportAfter in any case.
@@ -36,6 +45,8 @@ type recalls struct {
 	mu sync.Mutex
 	// readAt has those rows until they are answered, and cancelled those of them that have been cancelled.
 	readAt, cancelled map[string]time.Time
+	// flying has those that the client has been given, without their payloads.
+	flying map[string]row
 	// early has the other cancels since the last read began, whose rows that read may yet bring.
 	early map[string]bool
 	came  chan struct{}
@@ -44,7 +55,7 @@ type recalls struct {
 func newRecalls() *recalls {
 	return &recalls{
 		readAt: map[string]time.Time{}, cancelled: map[string]time.Time{}, early: map[string]bool{},
-		came: make(chan struct{}, 1),
+		flying: map[string]row{}, came: make(chan struct{}, 1),
 	}
 }
 
@@ -61,6 +72,12 @@ func (r *recalls) read(key string) {
 		r.cancelled[key] = r.readAt[key]
 		raise(r.came)
 	}
+}
+
+func (r *recalls) sent(call row) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flying[call.Key] = call
 }
 
 func (r *recalls) cancel(keys []string) {
@@ -81,6 +98,22 @@ func (r *recalls) answered(key string) {
 	defer r.mu.Unlock()
 	delete(r.readAt, key)
 	delete(r.cancelled, key)
+	delete(r.flying, key)
+}
+
+// takeStuck returns, in order, the cancelled rows that have been sent and have waited for reportAfter.
+func (r *recalls) takeStuck() (rows []row) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key, at := range r.cancelled {
+		if call, sent := r.flying[key]; sent && time.Since(at) > reportAfter {
+			call.Verb = "withdraw"
+			rows = append(rows, call)
+			delete(r.cancelled, key)
+		}
+	}
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.Ordinal, b.Ordinal) })
+	return rows
 }
 
 // longestWait is that of a cancelled row for its answer, or 0 if there is none.
@@ -94,21 +127,66 @@ func (r *recalls) longestWait() (longest time.Duration) {
 	return longest
 }
 
-// awaitStuckRecall returns errOutdated once a cancelled row is stuck, unless ctx ends first.
-func (o *outbox) awaitStuckRecall(ctx context.Context, r *recalls) error {
-	for {
-		var again <-chan time.Time
-		switch waited := r.longestWait(); {
-		case waited > reportAfter, waited > awayAfter && time.Since(*o.reachedAt.Load()) > awayAfter:
-			return errOutdated
-		case waited > 0:
-			again = time.After(probeEvery)
+// followRecalls withdraws the cancelled rows that are stuck, until ctx ends or the chain must.
+func (l *line) followRecalls(ctx context.Context, r *recalls) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for {
+			isAway := time.Since(*l.reachedAt.Load()) > awayAfter
+			if !isAway {
+				if rows := r.takeStuck(); len(rows) > 0 {
+					group.Go(func() error { return l.withdraw(ctx, rows) })
+				}
+			}
+			var again <-chan time.Time
+			switch waited := r.longestWait(); {
+			case waited > reportAfter+probeEvery, waited > awayAfter && isAway:
+				return errRecalled
+			case waited > 0:
+				again = time.After(probeEvery)
+			}
+			select {
+			case <-r.came:
+			case <-again:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		select {
-		case <-r.came:
-		case <-again:
-		case <-ctx.Done():
-			return ctx.Err()
+	})
+	return group.Wait()
+}
+
+// withdraw bars the keys of the rows that are cancelled, and makes calls again of those whose keys are used. The others
+// get their outcomes at once, ahead of any earlier rows that wait, since a replay puts them at their withdrawals.
+func (l *line) withdraw(ctx context.Context, rows []row) error {
+	var asking errgroup.Group
+	for i, r := range rows {
+		if r.Verb != "withdraw" {
+			continue
+		}
+		l.requests <- struct{}{}
+		asking.Go(func() error {
+			defer func() { <-l.requests }()
+			status, err := l.ledger.Withdraw(ctx, l.Service, r.Key)
+			if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
+				rows[i].Verb = "call" // Its answer says whether the key's call is this one.
+			} else if r.InDoubt {
+				return l.placeUnsaved(ctx, l.name, r.Ordinal, status.WithdrawnHeight)
+			}
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	var ended []flight
+	for _, r := range rows {
+		if r.Verb == "withdraw" {
+			ended = append(ended, flight{row: r})
 		}
 	}
+	return l.record(ctx, l.setback(l.name, "sending"), ended, slices.Repeat([]answer{{
+		verdict: notSaved, reason: connect.Word(ferryv1.Cause_CAUSE_WITHDRAWN),
+		detail: "it was cancelled before it left",
+	}}, len(ended)))
 }

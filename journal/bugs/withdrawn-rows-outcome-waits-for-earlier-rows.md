@@ -1,0 +1,9 @@
+# A replay ran a trigger earlier than it had run
+
+An independent tester, a model, had a cancelled row stand behind one that waited for a dead peer. Its key was withdrawn at once, and its outcome written only when the peer was back. A credit came between, and the row's trigger paid that on. After a restore the replay ran the trigger [at the withdrawal](trigger-on-an-unsaved-row-is-replayed-late.md), before the credit, and the money was collected again. No release had this bug.
+
+Either the withdrawal must wait for the row's turn, or the outcome must not. The first would let [a cancelled row run](cancelled-row-in-line-is-executed.md). So the outcome is now written as soon as the key is withdrawn. It could always overtake the outcomes of earlier rows.
+
+What is left is the moment between the two. If the connector dies or the database hangs just then, a later block's event can be applied first.
+
+`TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits` shows it. The tester's script waited for the trigger to pay, which it no longer does before the restore either. Its mended copy requires the same books before and after.
