@@ -41,8 +41,8 @@ func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
 	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
 	b.Stop("east.node0")
 	b.connect().Kill()
-	b.exec(`INSERT INTO ferry.calls (key, destination, long, cancel)
-		VALUES ('a', 'east/bank', true, false), ('b', 'east/bank', true, true)`)
+	b.exec(`INSERT INTO ferry.calls (key, destination, long) VALUES ('a', 'east/bank', true), ('b', 'east/bank', true);
+		UPDATE ferry.calls SET cancel = true WHERE key = 'b'`)
 	b.connect()
 	b.becomes("SELECT key, outcome FROM ferry.calls WHERE outcome IS NOT NULL", "b not_saved")
 }
