@@ -35,28 +35,34 @@ func TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt(t *test
 	b.is("TABLE seen", "500")
 }
 
-// A replay puts the outcome at the row's withdrawal, so it must not have waited for the row before it.
-func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
+// withALine has 500 rows for a peer that is down, most of which wait at the gateway.
+func withALine(t *testing.T) *bank {
 	t.Parallel()
 	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
 	b.Stop("east.node0")
 	b.connect().Kill()
-	b.exec(`INSERT INTO ferry.calls (key, destination, long) VALUES ('a', 'east/bank', true), ('b', 'east/bank', true);
-		UPDATE ferry.calls SET cancel = true WHERE key = 'b'`)
+	b.exec(`INSERT INTO ferry.calls (key, destination, timeout)
+		SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n`)
+	return b
+}
+
+const cancelLast, lastOutcome = "UPDATE ferry.calls SET cancel = true WHERE key = 'k500'",
+	"SELECT outcome, reason FROM ferry.calls WHERE key = 'k500'"
+
+// A replay puts the outcome at the row's withdrawal, so it must not have waited for the rows before it.
+func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
+	b := withALine(t)
+	b.exec(cancelLast)
 	b.connect()
-	b.becomes("SELECT key, outcome FROM ferry.calls WHERE outcome IS NOT NULL", "b not_saved")
+	b.becomes(lastOutcome, "not_saved cancelled")
 }
 
 func TestARowThatIsCancelledInAGatewaysLineIsNeverSaved(t *testing.T) {
-	t.Parallel()
-	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
-	b.Stop("east.node0")
+	b := withALine(t)
 	b.connect()
-	b.exec(`INSERT INTO ferry.calls (key, destination, timeout)
-		SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n`)
 	b.becomes("SELECT count(*) > 0 FROM ferry.calls WHERE index IS NOT NULL", "true")
-	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = 'k500'")
-	b.becomes("SELECT outcome, reason FROM ferry.calls WHERE key = 'k500'", "not_saved cancelled")
+	b.exec(cancelLast)
+	b.becomes(lastOutcome, "not_saved cancelled")
 }
 
 // The ledger has no event for a row that it never saved, so the withdrawal of its key places that row's trigger.
