@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
@@ -19,13 +18,10 @@ import (
 
 // This is the sender's side: what a service may attach to a call, a vote or a result (A2).
 
-// vouchingTime is the longest that an operation takes from a gateway's look at the store to its block.
-const vouchingTime = time.Minute
-
 // isOnItsWay reports whether a gateway may have missed a document only because it had yet to arrive.
 func (b *Block) isOnItsWay(c *copyOf) bool {
 	return b.settings.guardsDocuments() && c.erasure == 0 &&
-		(c.size == 0 && c.wants > 0 || c.arrivedMs > 0 && b.nowMs-c.arrivedMs < vouchingTime.Milliseconds())
+		(c.size == 0 && c.wants > 0 || c.arrivedMs > 0 && b.nowMs-c.arrivedMs < limit.Vouching.Milliseconds())
 }
 
 // parcelBytes is what some documents add to their message.

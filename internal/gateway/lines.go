@@ -18,7 +18,8 @@ func (g *gateway) askAboutLines(ctx context.Context) {
 		if routes, failure := read(ctx, g, 0, g.ledger.Routes, &ledgerv1.RoutesRequest{}); failure == nil {
 			g.submitter.SetClosed(closedPeers(routes.Routes))
 		}
-		for range lineReads {
+		// While a peer is unheard, the ledger says of no key that it is unused.
+		for i := 0; i < lineReads && !g.submitter.HasUnheard(); i++ {
 			calls := g.submitter.Unasked(lookupCalls)
 			if len(calls) == 0 {
 				break
@@ -60,8 +61,11 @@ func (g *gateway) answerable(ctx context.Context, calls []submit.Standing) (answ
 		return []bool{true}, true
 	case refused:
 		first, ok := g.answerable(ctx, calls[:len(calls)/2])
-		second, okToo := g.answerable(ctx, calls[len(calls)/2:])
-		return append(first, second...), ok && okToo
+		if !ok {
+			return nil, false
+		}
+		second, ok := g.answerable(ctx, calls[len(calls)/2:])
+		return append(first, second...), ok
 	case r.failure != nil || len(r.res.Calls) != len(places):
 		return answerable, r.failure.GetRetry() == ferryv1.Retry_RETRY_NEVER
 	}

@@ -67,7 +67,10 @@ func (g *gateway) lookup(
 			r.res, r.failure = g.lookupInArchive(ctx, ref, minHeight)
 		}
 	}
-	if r.failure != nil {
+	if r.failure.GetCause() == ferryv1.Cause_CAUSE_UNAVAILABLE && g.submitter.HasUnheard() {
+		return nil, 0, cause.Unavailable("ledger " + g.name + " cannot tell that it lacks a call until every peer has " +
+			"answered since its cold start, or else cannot be reached")
+	} else if r.failure != nil {
 		return nil, 0, r.failure
 	}
 	if len(r.res.Calls) != len(r.req.Calls) {
@@ -139,17 +142,20 @@ func (g *gateway) share(l *sharedLookups, ref *ledgerv1.CallRef) (r *sharedRead,
 	ctx, cancel := context.WithTimeout(g.life, readWait)
 	defer cancel()
 	defer close(r.done)
-	if awaitTurn(ctx, l.slots) {
-		defer func() { <-l.slots }()
-	}
+	hasSlot := awaitTurn(ctx, l.slots)
 	l.mu.Lock()
 	if l.next == r {
 		l.next = nil
 	}
 	l.mu.Unlock()
-	if awaitTurn(ctx, g.lookups.alone) {
-		defer func() { <-g.lookups.alone }()
-	}
-	r.res, r.failure = read(ctx, g, 0, g.lookupOnNodes(r), &r.req)
+	hasTurn := awaitTurn(ctx, g.lookups.alone)
+	r.res, r.failure = readWithTurns(ctx, g, 0, g.lookupOnNodes(r), &r.req, l.slots, func() {
+		if hasTurn {
+			<-g.lookups.alone
+		}
+		if hasSlot {
+			<-l.slots
+		}
+	})
 	return r, 0
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -43,12 +44,35 @@ func readInTurn[Request any, Response interface{ GetHeight() uint64 }](
 	ctx context.Context, g *gateway, minHeight uint64,
 	method func(context.Context, Request) (Response, error), req Request,
 ) (res Response, failure *ferryv1.Failure) {
-	done, failure := g.takeTurns(ctx, grantOf(ctx).reads, g.lookups.alone, "reads", "the token")
+	own := grantOf(ctx).reads
+	done, failure := g.takeTurns(ctx, own, g.lookups.alone, "reads", "the token")
 	if failure != nil {
 		return res, failure
 	}
+	return readWithTurns(ctx, g, minHeight, method, req, own, done)
+}
+
+// readWithTurns is read for a caller that has its turns, which done gives up. Each further try waits for turns again,
+// so a read that the ledger cannot answer keeps no other out.
+func readWithTurns[Request any, Response interface{ GetHeight() uint64 }](
+	ctx context.Context, g *gateway, minHeight uint64,
+	method func(context.Context, Request) (Response, error), req Request, own chan struct{}, done func(),
+) (Response, *ferryv1.Failure) {
+	done = sync.OnceFunc(done)
 	defer done()
-	return read(ctx, g, minHeight, method, req)
+	tried := false
+	return read(ctx, g, minHeight, func(ctx context.Context, req Request) (none Response, _ error) {
+		release := done
+		if tried {
+			var failure *ferryv1.Failure
+			if release, failure = g.takeTurns(ctx, own, g.lookups.alone, "reads", "the token"); failure != nil {
+				return none, errors.New(failure.Message)
+			}
+		}
+		tried = true
+		defer release()
+		return method(ctx, req)
+	}, req)
 }
 
 // readForWorker is read for a stream of offers. That waits for as long as its turn takes, and for room to send them.

@@ -41,6 +41,16 @@ func withALine(t *testing.T) *bank {
 	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
 	b.Stop("east.node0")
 	b.connect().Kill()
+	gateway, sent := b.Link("south", b.Token("south")), 0
+	b.Until("east has no room", func() bool {
+		sent++
+		res, err := gateway.CallBatch(b.Ctx, &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{
+			{From: "echo", To: "east/echo", Key: fmt.Sprint("e", sent), TimeoutMs: 59_000},
+			{From: "echo", To: "north/echo", Key: fmt.Sprint("n", sent)},
+		}})
+		b.Must(err)
+		return res.Answers[0].Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE
+	})
 	b.exec(`INSERT INTO ferry.calls (key, destination, timeout)
 		SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n`)
 	return b
@@ -60,7 +70,7 @@ func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
 func TestARowThatIsCancelledInAGatewaysLineIsNeverSaved(t *testing.T) {
 	b := withALine(t)
 	b.connect()
-	b.becomes("SELECT count(*) > 0 FROM ferry.calls WHERE index IS NOT NULL", "true")
+	b.becomes(problems, "south/bank to east/bank lane 0 sending")
 	b.exec(cancelLast)
 	b.becomes(lastOutcome, "not_saved cancelled")
 }

@@ -66,6 +66,8 @@ type ticket struct {
 	size, weight int
 	// entered says that its flows count it, which they do not while it is in line.
 	entered bool
+	// scout is set if it has gone as one.
+	scout *scout
 	// tied is its entry's.
 	tied bool
 	// loose is the place of a call that has a key, and that no resend can join.
@@ -105,6 +107,7 @@ type admission struct {
 	ledger flow
 	peers  map[string]*peerFlow
 	lines  lines
+	scouts scouts
 	// refusals spares a flood the making of one for each call. It lasts for a block.
 	refusals map[*flow]*ferryv1.Failure
 	full     *ferryv1.Failure
@@ -113,7 +116,7 @@ type admission struct {
 func newAdmission(limits Limits) admission {
 	return admission{
 		limits: limits, resends: resends{}, services: map[string]*Usage{}, peers: map[string]*peerFlow{},
-		refusals: map[*flow]*ferryv1.Failure{}, loose: map[uint64]int{},
+		refusals: map[*flow]*ferryv1.Failure{}, loose: map[uint64]int{}, scouts: scouts{},
 		lines: lines{byEnd: map[lineEnds][]*callLine{}, byPair: map[linePair]*callLine{}},
 		full: cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, limits.Interval, fmt.Sprintf(
 			"the service has used its share of the %d calls and %d bytes that the gateway holds until their block",
@@ -298,6 +301,7 @@ func (a *admission) release(t *ticket, r *Reply) {
 		u.add(t, -1)
 	}
 	a.unhold(t, r)
+	a.scouts.answer(t.scout, r)
 	if !t.entered {
 		return
 	}
@@ -311,6 +315,7 @@ func (a *admission) release(t *ticket, r *Reply) {
 // observe learns from a block, which gives this reading of the ledger's own flow.
 func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) error {
 	clear(a.refusals)
+	a.scouts.lapse(now)
 	if f := &a.ledger; own.passed > 0 && f.read(own, now) {
 		waiting := f.last.waiting
 		f.judge(&f.meter, load{f.open, waiting, f.open - waiting, waiting > 0, ledgerBurst}, now, a.limits)

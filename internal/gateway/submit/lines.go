@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -185,7 +186,11 @@ func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
 	if a.unheard.calleeOf(op) != "" {
 		patience = unheardPatience
 	}
-	w := &waiter{op: *op, ticket: *t, since: now, end: now.Add(max(timeoutOf(op), patience))}
+	// Its documents were vouched for as it came, and the app's next attempt has that done again.
+	if patience = max(timeoutOf(op), patience); op.Attachments != nil {
+		patience = min(patience, limit.Vouching/2)
+	}
+	w := &waiter{op: *op, ticket: *t, since: now, end: now.Add(patience)}
 	a.lookAgain(w, now)
 	for to := range op.Callees {
 		w.kind += maphash.Comparable(hashSeed, to)

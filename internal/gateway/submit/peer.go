@@ -102,7 +102,7 @@ func (f *remoteFlow) discount(now time.Time) {
 // left out. A block gives no notice of a flow with only a few calls, so nothing else tells of the last ones.
 // The outcomes also show a flow that is behind what timeouts other gateways' calls have.
 func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
-	if len(block.Outcomes) == 0 || !a.needsOutcomes(now) {
+	if len(block.Outcomes) == 0 || len(a.scouts) == 0 && !a.needsOutcomes(now) {
 		return nil
 	}
 	ended := map[*remoteFlow]int{}
@@ -127,6 +127,7 @@ func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
 		timeout := time.Duration(outcome.TimeoutMs) * time.Millisecond
 		saved := now.Add(-time.Duration(outcome.AgeMs) * time.Millisecond)
 		end(outcome.Place, timeout, saved)
+		a.scouts.end(&outcome, now)
 		for leg := 1; outcome.Deal != nil && leg < len(outcome.Deal.Legs); leg++ {
 			end(outcome.Deal.Place(leg), timeout, saved)
 		}

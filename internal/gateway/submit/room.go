@@ -33,6 +33,7 @@ type remoteFlow struct {
 	// shortest is the shortest timeout in use, which was last seen then.
 	shortest time.Duration
 	seen     time.Time
+	passes   passes
 }
 
 // inTime is the part of a timeout that a call may be expected to use.

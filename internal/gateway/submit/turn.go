@@ -137,6 +137,7 @@ func (a *admission) decide(l *callLine, now time.Time) (goes bool, refusal *ferr
 		return !slices.ContainsFunc(w.lines, func(other *callLine) bool { return other.calls.first() != w }), nil
 	case at == l:
 		l.held = time.Time{}
+		return a.mayScout(l, full, now), nil
 	case l.held.IsZero():
 		l.held = now
 	case len(l.kinds) > 1 && now.Sub(l.held) > a.limits.tolerated():

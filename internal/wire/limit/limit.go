@@ -17,6 +17,9 @@ const (
 	BatchOps = 4096
 )
 
+// Vouching is the longest that an operation takes from a gateway's look at the store of documents to its block (A2).
+const Vouching = time.Minute
+
 // Dated keys (R7).
 const (
 	// KeyLead is how far a key's date may be ahead of the block that saves its call.
