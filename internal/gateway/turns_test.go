@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -118,4 +119,26 @@ func TestAllTokensStreamsTogetherLeaveTheLinkToTheLedgerFree(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReadThatWaitsToTryAgainHoldsNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, ctx := withALine(t)
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		ask := func(err error) *ferryv1.Failure {
+			_, failure := readInTurn(ctx, g, 0, func(context.Context, int) (*ledgerv1.LookupResponse, error) {
+				return new(ledgerv1.LookupResponse), err
+			}, 0)
+			return failure
+		}
+		for range 4 * maxTokenReads {
+			asking.Go(func() { ask(connect.NewError(connect.CodeUnavailable, "it cannot tell")) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if failure := ask(nil); failure != nil || time.Since(began) > 0 {
+			t.Errorf("a read that the ledger can answer gets %v after %v", failure, time.Since(began))
+		}
+	})
 }
