@@ -110,7 +110,6 @@ I also tried [shortening an overloaded queue gradually](../experiments/admission
 
 ## Still open
 
-- A resend of a saved call stands in line too, since only the ledger knows its key. Asking the ledger about each call that joins a line would cost a flood a read for each.
-- Room is by callee and not by lane. One lane that floods a worker with long timeouts gets another lane's short ones refused, as it did with credit.
+- Two points that were open here are mended: [resends in line](bugs/line-hides-the-ledgers-answer.md), and [one lane's flood](scouts.md).
 - The first 5 s of a flood that nobody states, and of an outage, are saved and may expire.
 - A worker's pair that stands still for 2 s counts as held, which frees its room. One of two runs of `deals-get-no-backpressure-for-other-legs` had 5% expire, on crowded cores. That may be why, but it was not traced.

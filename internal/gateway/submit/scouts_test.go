@@ -19,10 +19,10 @@ func (m *model) scoutFor(seconds int, reason contract.Reason) map[string]uint64 
 	saved, ended := map[string]uint64{}, []byte(nil)
 	for range seconds {
 		m.pass(time.Second)
-		m.peers["bank"].open = 1 << 20
 		if err := m.countOutcomes(&ledgerv1.Block{Outcomes: ended}, m.now); err != nil {
 			m.Fatal(err)
 		}
+		m.peers["bank"].open = 1 << 20 // The peer states it again.
 		m.turnLines()
 		ended = nil
 		for _, call := range m.held {
