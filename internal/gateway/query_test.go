@@ -15,6 +15,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -72,7 +73,9 @@ func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *
 	}
 	t.Cleanup(client.Close)
 	config := Config{Ledger: "port", Limits: LimitsFor(1000, 1<<20, time.Second, 0)}
-	return newGateway(config, client, slog.New(slog.DiscardHandler))
+	g := newGateway(config, client, slog.New(slog.DiscardHandler))
+	g.submitter = submit.New(submit.Config{Key: make([]byte, 64)})
+	return g
 }
 
 func TestAnUnansweredQueryIsRunOnceAndBlamedOnItsHandlerOnlyByTheNode(t *testing.T) {

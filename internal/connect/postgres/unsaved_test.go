@@ -35,12 +35,14 @@ func TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt(t *test
 	b.is("TABLE seen", "500")
 }
 
-// withALine has 500 rows for a peer that is down, most of which wait at the gateway.
+// withALine has a peer that is down, and for which calls wait at the gateway.
 func withALine(t *testing.T) *bank {
 	t.Parallel()
 	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
 	b.Stop("east.node0")
-	b.connect().Kill()
+	b.connect()
+	b.exec(insert("first"))
+	b.becomes(unended, "0")
 	gateway, sent := b.Link("south", b.Token("south")), 0
 	b.Until("east has no room", func() bool {
 		sent++
@@ -51,10 +53,11 @@ func withALine(t *testing.T) *bank {
 		b.Must(err)
 		return res.Answers[0].Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE
 	})
-	b.exec(`INSERT INTO ferry.calls (key, destination, timeout)
-		SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n`)
 	return b
 }
+
+const manyRows = `INSERT INTO ferry.calls (key, destination, timeout)
+	SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n;`
 
 const cancelLast, lastOutcome = "UPDATE ferry.calls SET cancel = true WHERE key = 'k500'",
 	"SELECT outcome, reason FROM ferry.calls WHERE key = 'k500'"
@@ -62,15 +65,14 @@ const cancelLast, lastOutcome = "UPDATE ferry.calls SET cancel = true WHERE key 
 // A replay puts the outcome at the row's withdrawal, so it must not have waited for the rows before it.
 func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
 	b := withALine(t)
-	b.exec(cancelLast)
-	b.connect()
+	b.exec(manyRows + cancelLast)
 	b.becomes(lastOutcome, "not_saved cancelled")
 }
 
 func TestARowThatIsCancelledInAGatewaysLineIsNeverSaved(t *testing.T) {
 	b := withALine(t)
-	b.connect()
-	b.becomes(problems, "south/bank to east/bank lane 0 sending")
+	b.exec(manyRows)
+	b.becomes("SELECT index FROM ferry.calls WHERE key = 'k1'", "1")
 	b.exec(cancelLast)
 	b.becomes(lastOutcome, "not_saved cancelled")
 }
