@@ -68,8 +68,8 @@ func (g *gateway) lookup(
 		}
 	}
 	if r.failure.GetCause() == ferryv1.Cause_CAUSE_UNAVAILABLE && g.submitter.HasUnheard() {
-		return nil, 0, cause.Unavailable("ledger " + g.name + " cannot tell that it lacks a call until every peer has " +
-			"answered since its cold start, or else cannot be reached")
+		return nil, 0, cause.Unavailable("ledger " + g.name + " cannot tell that it lacks a call until every peer " +
+			"has answered since its cold start, or else cannot be reached")
 	} else if r.failure != nil {
 		return nil, 0, r.failure
 	}
@@ -96,8 +96,7 @@ func (g *gateway) lookupOnNodes(
 func (g *gateway) lookupInArchive(
 	ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64,
 ) (*ledgerv1.LookupResponse, *ferryv1.Failure) {
-	done, failure := g.takeTurns(ctx, grantOf(ctx).archiveReads, g.lookups.archived,
-		"reads of the archive", "the token")
+	done, failure := g.takeTurns(ctx, grantOf(ctx).archiveReads, g.lookups.archived, "reads of the archive")
 	if failure != nil {
 		return nil, failure
 	}

@@ -25,9 +25,9 @@ func (g *gateway) takeTurn(ctx context.Context, turns chan struct{}, whyFull str
 
 // takeTurns waits for one of a requester's own turns, and then for one of all, so that a flood queues behind itself.
 func (g *gateway) takeTurns(
-	ctx context.Context, own, all chan struct{}, what, whose string,
+	ctx context.Context, own, all chan struct{}, what string,
 ) (done func(), failure *ferryv1.Failure) {
-	ownDone, failure := g.takeTurn(ctx, own, "too many "+what+" of "+whose+" are in progress")
+	ownDone, failure := g.takeTurn(ctx, own, "too many "+what+" of the token are in progress")
 	if failure != nil {
 		return nil, failure
 	}
@@ -45,7 +45,7 @@ func readInTurn[Request any, Response interface{ GetHeight() uint64 }](
 	method func(context.Context, Request) (Response, error), req Request,
 ) (res Response, failure *ferryv1.Failure) {
 	own := grantOf(ctx).reads
-	done, failure := g.takeTurns(ctx, own, g.lookups.alone, "reads", "the token")
+	done, failure := g.takeTurns(ctx, own, g.lookups.alone, "reads")
 	if failure != nil {
 		return res, failure
 	}
@@ -65,7 +65,7 @@ func readWithTurns[Request any, Response interface{ GetHeight() uint64 }](
 		release := done
 		if tried {
 			var failure *ferryv1.Failure
-			if release, failure = g.takeTurns(ctx, own, g.lookups.alone, "reads", "the token"); failure != nil {
+			if release, failure = g.takeTurns(ctx, own, g.lookups.alone, "reads"); failure != nil {
 				return none, errors.New(failure.Message)
 			}
 		}
