@@ -125,7 +125,7 @@ func (g *gateway) beginQuery(ctx context.Context, service string) (done func(), 
 	if failure != nil {
 		return nil, failure
 	}
-	tokenDone, failure := g.takeTurns(ctx, grantOf(ctx).queries, g.queries.all, "queries", "the token")
+	tokenDone, failure := g.takeTurns(ctx, grantOf(ctx).queries, g.queries.all, "queries")
 	if failure != nil {
 		serviceDone()
 		return nil, failure
