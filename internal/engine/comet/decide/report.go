@@ -34,6 +34,11 @@ type Report struct {
 	Searching bool `json:"searching,omitempty"`
 	// InDoubt says that it has gone on from a cold start without the answers of some other ledgers.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Unheard names those that it still lacks. HasAsked says that it doubts no others.
+	Unheard  []string `json:"unheard,omitempty"`
+	HasAsked bool     `json:"has_asked,omitempty"`
+	// UnheardSinceMs is when it began to lack those.
+	UnheardSinceMs int64 `json:"unheard_since_ms,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Late says that it has lately had its blocks well after a quorum, and is not to be waited for as a proposer.
@@ -50,6 +55,8 @@ type Report struct {
 	LiftsTo uint32 `json:"lifts_to,omitempty"`
 	// Lifted, if set, is the block that it has agreed to lift. Its result there is not an earlier release's.
 	Lifted int64 `json:"lifted,omitempty"`
+	// Edition is that of its archive.
+	Edition uint64 `json:"edition,omitempty"`
 	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
 	Wanted int64 `json:"wanted,omitempty"`
 	// CoreWait is as in Ballot.
@@ -77,6 +84,8 @@ type news struct {
 	keys                       int
 	passed                     Step
 	liftsTo                    uint32
+	unheard                    int
+	hasAsked                   bool
 }
 
 // Meet says that a peer has connected. It is owed a report.
@@ -89,7 +98,7 @@ func (n *Node) report() {
 	}
 	now := news{
 		n.height, n.wanted(), n.witness(), n.oneShort(), n.signing, n.isSearching(), n.facts.Late, len(n.own),
-		n.passed, n.facts.LiftsTo,
+		n.passed, n.facts.LiftsTo, len(n.facts.Unheard), n.facts.HasAsked,
 	}
 	every := max(reportEvery, 3*n.cfg.Interval/2)
 	if n.Idle() && n.answering && n.facts.Attested == n.facts.Height && n.facts.ClockSteady {
@@ -102,7 +111,7 @@ func (n *Node) report() {
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
 		Searching: now.searching, Signing: n.signing, Passed: n.passed.Number(), Last: n.last, LiftsTo: now.liftsTo,
-		Wanted: now.wanted, CoreWait: n.coreWait, Late: now.late,
+		Wanted: now.wanted, CoreWait: n.coreWait, Late: now.late, Unheard: n.facts.Unheard, HasAsked: now.hasAsked,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))
