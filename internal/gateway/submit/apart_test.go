@@ -99,7 +99,7 @@ func TestLanesGiveAServiceNoMoreTurnsP5(t *testing.T) {
 		m.send("wide", lane, "bank")
 		m.send("narrow", 0, "bank")
 	}
-	m.peers["bank"].open -= 20
+	m.peers["bank"].open -= 19 // One more goes as a scout.
 	if m.turnLines(); len(m.held) != 20 || m.services["narrow"].inLine.calls != 90 {
 		t.Errorf("%d have gone, and the service with one lane has %+v left", len(m.held), m.services["narrow"].inLine)
 	}
@@ -134,6 +134,10 @@ func TestAResendOfASavedCallReachesItsLedgerInAnOutageR7(t *testing.T) {
 		t.Fatal("the first attempt found no room")
 	}
 	m.release(&m.held[0].ticket, &Reply{Code: event.Saved})
+	m.send("busy", 0, "dead") // It is the pair's scout.
+	m.pass(time.Second)
+	m.held = m.held[:1]
+	m.pass(5 * time.Second)
 	m.take(call)
 	m.pass(5 * time.Second)
 	standing := m.lines.firstUnasked(10, m.now)
