@@ -104,3 +104,24 @@ func TestTheLedgerKnowsWhichExecutedCallsAWorkerHasYetToApply(t *testing.T) {
 	f.equal(behind(votes[2]), true) // No report covers blocks to come.
 	f.equal(behind(txn.Op{Kind: txn.Applied, Service: "worker"}), false)
 }
+
+// The first copy has passed call 2, and may have reserved for call 3. The second must not be offered call 2.
+func TestACrewsPassOutlastsItsRoundW4(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 3, 0)...)
+	f.b.Receive(f.a)
+	f.b.Do(crewOp(txn.Join, 1))
+	pass := ballotOf(f.yeses(f.shiftOn(0), 0, 0)[1])
+	pass.Votes[0].Answer, pass.Votes[0].Result = txn.Passes, nil
+	f.codes(f.b.Do(pass, crewOp(txn.Leave, 1), crewOp(txn.Join, 2)), event.Done, event.Done, event.Done)
+	votes := f.yeses(f.shiftOn(0), 0, 0)
+	f.equal(len(votes), 2)
+	f.b.Do(votes...)
+	f.b.Do(f.yeses(f.shiftOn(0), 0, 0)...)
+	f.a.Receive(f.b)
+	var reasons []contract.Reason
+	for _, outcome := range f.a.Outcomes() {
+		reasons = append(reasons, outcome.Reason)
+	}
+	f.equal(reasons, []contract.Reason{contract.Executed, contract.Stalled, contract.Executed})
+}

@@ -12,8 +12,8 @@ import (
 // remark is what has been said about a message in an inbox before its turn.
 type remark struct {
 	stored, waived bool
-	// doom, unless it is Executed, is why the call will be rolled back: Cancelled, or Failed for a worker's
-	// oversized result. A worker was offered it in no round of the pair from hiddenFrom on.
+	// doom, unless it is Executed, is why the call will be rolled back: Cancelled, Failed for a worker's oversized
+	// result, or Stalled for a crew's pass. A worker was offered it in no round of the pair from hiddenFrom on.
 	doom       contract.Reason
 	hiddenFrom uint64
 	// A worker's vote counts only in the round that it was cast in.

@@ -134,6 +134,8 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	}
 	if cast.Answer == txn.AcceptsOversized {
 		m.condemn(contract.Failed, p)
+	} else if cast.Answer == txn.Passes && m.doom == contract.Executed && b.passesStand(w) {
+		m.condemn(contract.Stalled, p)
 	}
 	m.voted, m.answer, m.round, m.result, m.attachments = true, cast.Answer, round, cast.Result, cast.Attachments
 	m.ahead = b.votesAhead(p.name.To, m.attachments)
@@ -142,11 +144,17 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	return event.Result{Code: event.Done}
 }
 
+// passesStand reports whether a pass outlasts its round. A crew's reservations do, so a call that was passed must not be
+// offered after the later ones (W4).
+func (b *Block) passesStand(w *workerRecord) bool {
+	return b.settings.gatewaysTimeCalls() && len(w.Crew) > 0
+}
+
 // ruleByVote is the part of R3 that is for a worker's service alone.
 func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 	switch {
-	case m.doom == contract.Failed:
-		return ruling{reason: contract.Failed}
+	case m.doom != contract.Executed:
+		return ruling{reason: m.doom}
 	case call.DeadlineMs < p.cutoffMs && b.cutoffIsAhead(p):
 		// The round passed this call over, so its votes did not count on it.
 		p.round, p.voting = p.round+1, voting{cutoffMs: b.clockMs, tries: p.tries}

@@ -35,9 +35,40 @@ Closing the second way makes a backlog feed itself: each gap costs a block, in w
 A copy that starts or takes over delivers a pair's earlier verdicts before its first offer there. After an outage in which 200 calls expired, a service that takes 300 ms for each verdict gets its next offer after a minute, where it used to get it at once.
 A test had forbidden that wait, since the call used to stall in it. It now requires that the call is executed, and after those verdicts. Each pair's first offer also costs up to four reads.
 
+## The second way, under rules 8
+
+A pass of a crew's copy now outlasts its round, as a cancel does, and the ledger hides the call from every later read. **A crew's stream never offers past a call that its read shows.**
+It offers the calls before the first pass, posts the passes of a whole run, and reads the pair again once those have run. So it waits for one block a run, and not for a verdict at each gap, and it works during that wait.
+This is for all shared workers, whose reservations outlast a round. It needs no flag, and the PostgreSQL connector no longer has such calls to refuse.
+
+Two details keep the wait from feeding itself. A call that was in time before the wait is not passed after it, unless it has expired. And the wait counts towards the next margin.
+The first build lacked the second, and looked as good as the old one in three loads. Only `late-votes` with two copies showed that it never recovered.
+
+These are executed calls. Each pair of runs was side by side, or in turn, on four cores of a busy machine.
+
+| | Before | First build | **As it is** |
+|---|---|---|---|
+| The service that does 25 a second, of 800 | 423, 424, 507 | 466, 469, 449 | |
+| The same, later | 512, 512, 516 | | 438, 474, 502 |
+| The quick one, with one answer of 3 s | 787 | 787, 788 | 787 |
+| `worker-expiries`, two seeds | 24,799, 23,725 | 24,430, 23,826 | 24,130, 23,512 |
+| `short-partition` with two copies | 68,273 | 68,165 | |
+| `late-votes` with two copies, one paused, three seeds | 12,235, 11,953, 8,654 | 4,672, 11,953, 4,701 | 8,729, 10,211, 10,342 |
+| The same, 18 to 34 s after the pause | 3,266, 3,140, 3,162 | 68, 3,140, 65 | 3,221, 3,140, 3,200 |
+| Both paused | 2,571, 4,326 | | 1,983, 4,813 |
+| Both paused, with trips of 1.5 s and timeouts of 8 | 7,422, 5,977 | | 7,422, 7,141 |
+
+So one overloaded pair does about 8% less, and a pair whose calls do not expire pays nothing. `late-votes` depends on which copy is paused, and single runs of it say little.
+
+| On paper | Why not |
+|---|---|
+| The connector sends a rolled-back verdict for each call that it skips | A paused copy's could come after another copy had executed the call. |
+| Pass only by a rule of the ledger's state, on which all gateways agree | It cannot follow how long votes take. |
+
 ## What is left
 
-The second way is a known issue, and the service's rule stays for it. It could be closed for one block a run, and not one a gap, if a pass that is in a block outlasted its round. That needs new rules, and a gateway that holds a run until its passes are final.
+Rules 7 keep the bug, and so does a gateway of 0.7.0, so the service's rule stays. Read, and not tried: the ledger itself hides the calls that have expired when a round ends, and shows them again if its clock is then put back (R24).
+If the pair also changes copies just then, one of those can come late.
 
 ## The lost pass's test had a race
 

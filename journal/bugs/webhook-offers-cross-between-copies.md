@@ -42,4 +42,4 @@ Any whole fix seems to need that wait. A paused copy may hold the offer of any c
 
 So the rule is now [the service's](../webhook-contract.md#whether-an-offer-is-late), and `TestTheCheckNamesEachRuleThatIsBroken` tests it there.
 
-A [fifth design](../webhook-order.md) has since mended the case of a paused or killed copy in the connector. `TestAnOfferThatALostCopyHasSentComesBeforeAnyLaterOneP13` shows it. The case of a lost pass is a known issue again.
+A [fifth design](../webhook-order.md) has since mended the case of a paused or killed copy in the connector. `TestAnOfferThatALostCopyHasSentComesBeforeAnyLaterOneP13` shows it. Rules 8 mend the case of a lost pass, as the same entry says, and `TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13` shows that.

@@ -13,6 +13,8 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // reserved returns the indexes that a service would reserve for on lane 0, if it refuses only the offers whose verdicts
@@ -77,10 +79,23 @@ func TestAnOfferThatALostCopyHasSentComesBeforeAnyLaterOneP13(t *testing.T) {
 	}
 }
 
-// Call 2 is passed over while the ledger's clock is ahead, and that pass is lost with the copy.
 func TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13(t *testing.T) {
 	t.Parallel()
-	d := newDesk(t)
+	if err := loseAPass(t, registry.GuardedRules); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUnderRules7ACallWhosePassIsLostIsNotOfferedAfterALaterOneP13(t *testing.T) {
+	t.Parallel()
+	openbug.Shows(t, "Under rules 7, a webhook can be offered a call after a later one", loseAPass(t, 7))
+}
+
+// loseAPass has call 2 passed over while the ledger's clock is ahead, and that pass lost with the copy.
+func loseAPass(t *testing.T, rules uint32) error {
+	plan := testnet.Ledger("customs", [2]string{"desk", "worker"})
+	plan.Rules = rules
+	d := deskOn(testnet.Start(t, testnet.Ledger("port"), plan))
 	d.OK("admin", "service", "set", "customs/desk", "--stall-limit", "1h")
 	var offered atomic.Bool
 	answer := make(chan struct{})
@@ -92,11 +107,19 @@ func TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13(t *testing.T) {
 		return false
 	})
 	d.start("hook")
-	port, control := d.Client("port"), d.Control("customs")
+	port, customs, control := d.Client("port"), d.Client("customs"), d.Control("customs")
+	awaitBlocks := func(count uint64) {
+		before, err := customs.Info(d.Ctx)
+		d.Must(err)
+		d.Until("blocks have gone by", func() bool {
+			info, err := customs.Info(d.Ctx)
+			return err == nil && info.Height >= before.Height+count
+		})
+	}
 	upset := func(ahead time.Duration, lost float64) {
 		_, err := control.SkewClock(d.Ctx, &simv1.SkewClockRequest{OffsetMs: ahead.Milliseconds()})
 		d.Must(err)
-		_, err = d.Client("customs").Withdraw(d.Ctx, "desk", "a block with that time")
+		_, err = customs.Withdraw(d.Ctx, "desk", "a block with that time")
 		d.Must(err)
 		_, err = control.DropTransactions(d.Ctx, &simv1.DropTransactionsRequest{Share: lost})
 		d.Must(err)
@@ -107,26 +130,22 @@ func TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13(t *testing.T) {
 	d.send(port, 2*time.Hour)
 	upset(10*time.Minute, 1)
 	close(answer)
-	d.hears(0, "offer 1", "offer 3")
+	if rules == 7 {
+		d.hears(0, "offer 1", "offer 3")
+	} else {
+		awaitBlocks(25) // Call 3 must not be offered, so nothing else shows that the gateway has come to it.
+	}
 	d.Process("hook").Kill()
 	d.Process("customs.gateway0").Kill()
 	d.Revive("customs.gateway0")
-	// The node drops a transaction only when it fills a block.
-	customs := d.Client("customs")
-	before, err := customs.Info(d.Ctx)
-	d.Must(err)
-	d.Until("the pass is lost", func() bool {
-		info, err := customs.Info(d.Ctx)
-		return err == nil && info.Height > before.Height+2
-	})
-	_, err = control.DropTransactions(d.Ctx, &simv1.DropTransactionsRequest{})
+	awaitBlocks(3) // The node drops a transaction only when it fills a block.
+	_, err := control.DropTransactions(d.Ctx, &simv1.DropTransactionsRequest{})
 	d.Must(err)
 	upset(0, 0)
 	d.Revive("hook")
 	d.Until("all have ended", func() bool { return len(d.lane(0)) >= 6 })
-	var wrong error
 	if got := d.reserved(); !slices.IsSorted(got) {
-		wrong = fmt.Errorf("the service has reserved in the order %v", got)
+		return fmt.Errorf("the service has reserved in the order %v", got)
 	}
-	openbug.Shows(t, "A webhook can be offered a call after a later one, if a pass is lost", wrong)
+	return nil
 }

@@ -1,10 +1,15 @@
 package webhook_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestNoCallIsExecutedWhoseVerdictTheServiceCannotTake(t *testing.T) {
@@ -33,4 +38,30 @@ func TestNoCallIsExecutedWhoseVerdictTheServiceCannotTake(t *testing.T) {
 		executed.Verdict != "executed" || executed.Payload != markup {
 		t.Errorf("the verdicts are %s and %s", refused.Verdict, executed.Verdict)
 	}
+}
+
+func TestAnOutcomeThatIsTooLargeForTheServiceHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	var refusals atomic.Int64
+	d.interfere(func(w http.ResponseWriter, e *event) bool {
+		large := len(e.Data.Result) > 100<<10
+		if large {
+			refusals.Add(1)
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+		return large
+	})
+	d.start("hook")
+	for _, size := range []int{200 << 10, 1} {
+		call := client.Call{From: "desk", To: "port/echo", Payload: []byte(strings.Repeat("a", size))}
+		_, err := d.Client("customs").Call(d.Ctx, call)
+		d.Must(err)
+	}
+	d.Until("one is taken, or the first repeated", func() bool { return len(d.lane(0)) > 0 || refusals.Load() > 4 })
+	var wrong error
+	if len(d.lane(0)) == 0 {
+		wrong = errors.New("the second outcome waits")
+	}
+	openbug.Shows(t, "A result that is too large for a webhook's service holds up its pair", wrong)
 }

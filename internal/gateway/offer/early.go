@@ -180,7 +180,7 @@ func (s *stream) retract(e *early) {
 		if h := o.current; h != nil {
 			s.desk.void(h, time.Now())
 		}
-		o.stale, s.retractedAt = true, max(s.retractedAt, height)
+		o.stale, s.readFrom = true, max(s.readFrom, height)
 		s.review(o)
 		wake.Raise(s.wake)
 	})

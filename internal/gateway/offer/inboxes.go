@@ -73,7 +73,7 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	height, timeMs := s.feed.Tip()
-	s.height = max(s.height, s.retractedAt)
+	s.height = max(s.height, s.readFrom)
 	if _, atWork := s.rival(height); atWork {
 		s.shift.losses = max(s.shift.losses, waryLosses)
 	}

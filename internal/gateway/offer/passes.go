@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -39,6 +40,10 @@ type expiries struct {
 	// doubledMs doubles with each block in which calls expire while the worker is voting, until a vote decides one. The
 	// last such block was at doubledAtMs.
 	doubledMs, doubledAtMs int64
+	// passing says that the pair waits for its passes to run. The other calls up to sifted were in time when those were
+	// made, and the wait does not count against them: each pass would otherwise lead to more.
+	passing bool
+	sifted  uint64
 }
 
 type offerTime struct {
@@ -46,7 +51,7 @@ type offerTime struct {
 	timeMs  int64
 }
 
-func (e *expiries) restart() { e.passBeforeMs, e.offeredAt = e.provenMs, nil }
+func (e *expiries) restart() { e.passBeforeMs, e.offeredAt, e.sifted = e.provenMs, nil, 0 }
 
 func (e *expiries) noteOffers(through uint64, timeMs int64) {
 	if last := len(e.offeredAt) - 1; last >= 0 && e.offeredAt[last].timeMs == timeMs {
@@ -119,7 +124,7 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		if deadlineMs < nowMs && call.Index > o.decided {
 			o.passBeforeMs = max(o.passBeforeMs, s.notedMs+s.marginMs(o))
 		}
-		if passing && deadlineMs < max(nowMs, min(o.passBeforeMs, latestMs)) {
+		if passing && (deadlineMs < nowMs || call.Index > o.sifted && deadlineMs < min(o.passBeforeMs, latestMs)) {
 			passes = append(passes, txn.Cast{Index: call.Index, Answer: txn.Passes})
 			continue
 		}
@@ -136,12 +141,32 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		through, offers = offers[len(offers)-1].Index-1, offers[:len(offers)-1]
 		passes = slices.DeleteFunc(passes, func(pass txn.Cast) bool { return pass.Index > through })
 	}
-	o.read = max(o.read, through)
-	if len(offers) > 0 {
+	ballots := s.appendBallots(nil, o.from.op(txn.Ballot, s.service, s.shiftOf(o).Round(o.round)), passes)
+	if len(passes) > 0 && s.crew != nil && s.timesCalls() {
+		s.awaitPasses(o, ballots)
+		o.noteOffers(through, nowMs) // The next margin must allow for this wait.
+		o.sifted, through = max(o.sifted, through), passes[0].Index-1
+		offers = slices.DeleteFunc(offers, func(call *ferryv1.WaitingCall) bool { return call.Index > through })
+	} else {
+		s.passes = append(s.passes, ballots...)
+	}
+	if o.read = max(o.read, through); len(offers) > 0 {
 		o.noteOffers(through, nowMs)
 	}
-	s.passes = s.appendBallots(s.passes, o.from.op(txn.Ballot, s.service, s.shiftOf(o).Round(o.round)), passes)
 	return offers
+}
+
+// awaitPasses keeps a crew's pair from being read until its passes have run. The ledger then hides those calls from
+// every copy. So none is offered after a later one, whose reservation outlasts its round. See journal/webhook-order.md.
+func (s *stream) awaitPasses(o *offered, ballots []txn.Op) {
+	o.passing = true
+	s.postThen(ballots, func(height uint64) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		o.passing, s.readFrom = false, max(s.readFrom, height)
+		s.review(o)
+		wake.Raise(s.wake)
+	})
 }
 
 // postPasses waits for the worker's first vote, since a pass would take the baton for a worker that may be dead.

@@ -83,8 +83,8 @@ type stream struct {
 	// incoming has the calls that could be offered early, and voids the runs that tell of void early ones.
 	incoming incoming
 	voids    []*ferryv1.Run
-	// noted is the last block taken in, and retractedAt the last that ran a Retract, which no read may be before.
-	noted, retractedAt uint64
+	// noted is the last block taken in, and readFrom the last that ran a Retract or an awaited pass.
+	noted, readFrom uint64
 	// undecided counts the offers that have no verdict.
 	undecided uint64
 	// known is the last block with a verdict that any restart may depend on.
@@ -271,6 +271,8 @@ func (s *stream) review(o *offered) {
 // isDue reports whether a pair with no run in the worker's hands is worth a read.
 func (s *stream) isDue(o *offered) bool {
 	switch {
+	case o.passing:
+		return false
 	case o.early != nil:
 		return o.stale || o.early.isTestable()
 	case o.decided < o.received && s.serves(o) && (o.stale || o.read < o.received && s.room(o, 0) > 0):
