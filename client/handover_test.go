@@ -6,7 +6,9 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 // The two copies' time on the slow call adds up to more than the stall limit.
@@ -44,13 +46,19 @@ func TestASecondCopyHasAWholeStallLimitForTheCallOfOneThatStoppedW6(t *testing.T
 // The first copy has had the call for longer than the limit that is in force when the second answers.
 func TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6(t *testing.T) {
 	const limit = 10 * time.Second
-	for name, shared := range map[string]bool{"alone": false, "in a crew": true} {
+	for name, test := range map[string]struct {
+		shared bool
+		rules  uint32
+	}{
+		"alone": {false, broker.NewestRules}, "in a crew": {true, broker.NewestRules},
+		"alone, under rules 7": {false, 7}, "in a crew, under rules 7": {true, 7},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, port := start(t)
+			n, port := start(t, func(plan *netfile.LedgerPlan) { plan.Rules = test.rules })
 			serveUntil := func(finish <-chan struct{}) (stop func()) {
 				return serve(t, n, client.Worker{
-					Shared: shared,
+					Shared: test.shared,
 					Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
 						select {
 						case <-finish:
@@ -68,7 +76,9 @@ func TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6(t *testing.T) {
 					return err == nil && shows(pairs[0])
 				})
 			}
-			await("the try is known", func(s *ferryv1.PairStatus) bool { return s.HandedOver || s.Renewals > 0 })
+			await("the try is known", func(s *ferryv1.PairStatus) bool {
+				return s.HandedOver || test.rules > 7 && s.Renewals > 0
+			})
 			stop()
 			await("the ledger does not time the call", func(s *ferryv1.PairStatus) bool { return !s.HandedOver })
 			finish := make(chan struct{})

@@ -74,6 +74,14 @@ func newHurried(t *testing.T) *model {
 	return m
 }
 
+// newShortOf has default timeouts for a ledger, whose own queue is short whatever they are.
+func newShortOf(t *testing.T, shortage string) *model {
+	if shortage == "the ledger" {
+		return newModel(t)
+	}
+	return newHurried(t)
+}
+
 func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
 
 func (m *model) offer(service, peer string, count int) {
@@ -229,7 +237,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 		// The thin route has a few calls in a block.
 		for _, room := range []int{capacity, 3} {
 			for _, rate := range []int{room*11/10 + 1, room * 2, room * 10} {
-				m := newHurried(t)
+				m := newShortOf(t, name)
 				shorten(m, room)
 				m.run(10, room/2)
 				m.run(90, rate)
@@ -265,7 +273,7 @@ func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
 
 func TestALimitOpensSoonAfterItsShortageEnds(t *testing.T) {
 	for name, shorten := range shortages {
-		m := newHurried(t)
+		m := newShortOf(t, name)
 		shorten(m, capacity)
 		m.run(10, capacity/2)
 		m.run(60, 3*capacity)
@@ -358,7 +366,7 @@ func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 1000 calls"},
 		"the peer":   {Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Message: "bank is answering more slowly"},
 	} {
-		m := newHurried(t)
+		m := newShortOf(t, name)
 		shortages[name](m, capacity)
 		m.run(10, capacity/2)
 		for range 60 {

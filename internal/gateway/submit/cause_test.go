@@ -151,7 +151,7 @@ func TestALedgerThatLosesBatchesForSecondsRefusesNothingP5(t *testing.T) {
 func TestWhatSlowsDownForGoodIsSoonLimitedR8(t *testing.T) {
 	const rate = capacity / 5
 	for name, shorten := range shortages {
-		m := newHurried(t)
+		m := newShortOf(t, name)
 		m.run(10, rate)
 		shorten(m, rate/5)
 		if m.run(12, rate); len(m.refused) == 0 {

@@ -10,8 +10,8 @@ import (
 func TestARareCallIsSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
-		m := newModel(t)
-		m.timeout = 50 * time.Second
+		m := newShortOf(t, name)
+		m.timeout *= 5
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 400 {
@@ -35,8 +35,8 @@ func TestARareCallIsSparedBesideManyFloodsR8(t *testing.T) {
 func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 	const room = 10
 	for name, shorten := range shortages {
-		m := newModel(t)
-		m.timeout = 50 * time.Second
+		m := newShortOf(t, name)
+		m.timeout *= 5
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {
@@ -58,8 +58,8 @@ func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
-		m := newModel(t)
-		m.timeout = 50 * time.Second
+		m := newShortOf(t, name)
+		m.timeout *= 5
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {

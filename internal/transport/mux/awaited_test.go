@@ -62,7 +62,7 @@ func (b *bursty) Read(into []byte) (int, error) {
 func TestAFarServerThatHangsIsSoonFoundThoughRequestsKeepComing(t *testing.T) {
 	const trip = 200 * time.Millisecond
 	for bytes, want := range map[int][2]time.Duration{
-		2 << 10: {2 * trip, 4 * trip}, 24 << 10: {2 * trip, 4 * trip}, 1 << 20: {4 * trip, 6 * trip},
+		2 << 10: {2 * trip, 7 * trip / 2}, 24 << 10: {2 * trip, 4 * trip}, 1 << 20: {4 * trip, 6 * trip},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			transport := NewTransport(nil, config)
