@@ -144,7 +144,7 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	return event.Result{Code: event.Done}
 }
 
-// passesStand reports whether a pass outlasts its round. A crew's reservations do, so a call that was passed must not be
+// passesStand reports whether a pass outlasts its round. A crew's reservations do, so a passed call must not be
 // offered after the later ones (W4).
 func (b *Block) passesStand(w *workerRecord) bool {
 	return b.settings.gatewaysTimeCalls() && len(w.Crew) > 0
