@@ -45,6 +45,14 @@ func (m *model) pass(span time.Duration) {
 	}
 }
 
+// loseScout has a pair's scout go and become late, so that its further calls wait.
+func (m *model) loseScout(service, peer string) {
+	before := len(m.held)
+	m.send(service, 0, peer)
+	m.pass(5 * time.Second)
+	m.held = m.held[:before]
+}
+
 func TestOneTurnEmptiesLinesThatShareDealsC40(t *testing.T) {
 	const calls = 6000
 	m, random := withFull(t, 20*time.Second, "bank", "customs"), rand.New(rand.NewPCG(1, 0))
@@ -85,6 +93,7 @@ func TestDealsThatHoldUpOnlyTheirLikeWaitForRoomR8(t *testing.T) {
 
 func TestACallIsRefusedAtItsTimeoutWhereverItStandsR8(t *testing.T) {
 	m := withFull(t, 55*time.Second, "dead")
+	m.loseScout("busy", "dead")
 	m.send("busy", 0, "dead")
 	m.timeout = time.Second
 	m.send("busy", 0, "dead")
@@ -134,10 +143,7 @@ func TestAResendOfASavedCallReachesItsLedgerInAnOutageR7(t *testing.T) {
 		t.Fatal("the first attempt found no room")
 	}
 	m.release(&m.held[0].ticket, &Reply{Code: event.Saved})
-	m.send("busy", 0, "dead") // It is the pair's scout.
-	m.pass(time.Second)
-	m.held = m.held[:1]
-	m.pass(5 * time.Second)
+	m.loseScout("busy", "dead")
 	m.take(call)
 	m.pass(5 * time.Second)
 	standing := m.lines.firstUnasked(10, m.now)
