@@ -44,7 +44,7 @@ type Config struct {
 	Authorities *x509.CertPool
 	// Patience is how long a gateway that is alive may leave a request unanswered before the request goes to the
 	// next. It doubles while nothing is answered, so a ledger with slow finality still works, and quick answers
-	// bring it back. It is 10 seconds if zero. A gateway that hangs is left within half a second, whatever this says.
+	// bring it back. It is 10 seconds if zero. A gateway that hangs is left far sooner, whatever this says.
 	Patience time.Duration
 }
 

@@ -10,8 +10,8 @@ import (
 // Invoke runs the Invoke handler of a contract on the client's own ledger, and returns once that has succeeded in a
 // finalized block. It succeeds at most once for a key, so after any error it is safe to repeat under the same one.
 //
-// Nothing bars the key. So once an attempt has gone unanswered, any error matches ErrUnknown, even a refusal: that
-// attempt may still succeed. A later Invoke's refusal speaks only for its own attempts.
+// Invoke does not bar the key. So once an attempt has gone unanswered, any error matches ErrUnknown, even a refusal:
+// that attempt may still succeed, until Withdraw settles it. A later Invoke's refusal speaks only for its own attempts.
 func (c *Client) Invoke(ctx context.Context, name, key string, payload []byte) (*ferryv1.InvokeResponse, error) {
 	res, err := act(ctx, c, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload}, service.Invoke)
 	c.hear(res.GetHeight())

@@ -48,8 +48,8 @@ type Contract struct {
 	// ReadsTerms says that Propose and Prepare check what they are given against Deal.Terms. The other legs count on
 	// that, so without it the contract refuses every deal that has terms.
 	ReadsTerms bool
-	// ReadsAttachments says that Execute and Prepare heed Call.Attachments. Without it the contract refuses every call
-	// that has any, and none of their documents is fetched.
+	// ReadsAttachments says that Execute and Prepare heed Call.Attachments. Without it every call that has any
+	// fails with no_attachments, and none of their documents is fetched.
 	ReadsAttachments bool
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error

@@ -442,6 +442,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lying-spare-keeps-an-emptied-validator-out](lying-spare-keeps-an-emptied-validator-out.md): A spare's claim kept an emptied validator out.
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
+- [make-dist-fails-late](make-dist-fails-late.md): It built for five minutes, and then lacked the compiler for arm64.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
 - [many-hung-members-stop-others-documents](many-hung-members-stop-others-documents.md): Several members that hung still stopped documents between others.
@@ -474,6 +475,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [narrow-link-stores-no-document](narrow-link-stores-no-document.md): Nothing was stored over a narrow link to the bucket.
+- [narrowed-promises-had-no-steps](narrowed-promises-had-no-steps.md): 0.7.0 weakened promises without a word, and the manual contradicted itself.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.

@@ -137,6 +137,7 @@ func (k Kit) Pack(now time.Time) ([]byte, error) {
 			dirs[dir] = true
 		}
 	}
+	now = now.Truncate(time.Second) // The writer would round it, and tar warns of a time in the future.
 	var packed bytes.Buffer
 	archive := tar.NewWriter(&packed)
 	for _, path := range slices.Concat(slices.Sorted(maps.Keys(dirs)), slices.Sorted(maps.Keys(k))) {

@@ -179,3 +179,13 @@ func TestAnIdleAppLeavesAHungGatewayWhoseProxyAnswersForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestNoNumberOfMovesKeepsAnAppAtAHungGatewayForOverFourSecondsA16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := setOf(0, 0)
+		s.doublings, s.movedAt = mostDoublings, time.Now()
+		if wait := s.wait(time.Millisecond); wait > 4*time.Second {
+			t.Errorf("it waits for %v", wait)
+		}
+	})
+}

@@ -263,7 +263,8 @@ type GatewayServiceClient interface {
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
 	// Cancel asks the destination to roll a call back if it is still undecided.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
-	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
+	// Outcomes streams the outcomes of calls that the services made, in index order for each pair. Only that of a
+	// deferred call or a deal can come after later ones.
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
 	// EarlyVerdicts streams the verdicts on a service's calls from now on, a block before their outcomes. Any may be
 	// missed or come twice.
@@ -463,7 +464,8 @@ type GatewayServiceHandler interface {
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
 	// Cancel asks the destination to roll a call back if it is still undecided.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
-	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
+	// Outcomes streams the outcomes of calls that the services made, in index order for each pair. Only that of a
+	// deferred call or a deal can come after later ones.
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
 	// EarlyVerdicts streams the verdicts on a service's calls from now on, a block before their outcomes. Any may be
 	// missed or come twice.
