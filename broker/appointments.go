@@ -35,7 +35,7 @@ func (b *Block) keepAppointments(ofLimited bool) {
 	all, mostBytes := b.schedule(), b.produced+b.env.Bytes/appointmentParts
 	for b.appointmentTurns > 0 && !b.full() && b.produced <= mostBytes {
 		at := slices.IndexFunc(all.calendars, func(c *calendar) bool {
-			if !b.isDue(c) {
+			if !b.isDue(c) || b.restsCalendar(c) {
 				return false
 			}
 			allowance := b.allowance(Work{Service: c.service()})
@@ -45,7 +45,7 @@ func (b *Block) keepAppointments(ofLimited bool) {
 			return
 		}
 		c, before := all.calendars[at], b.stats.Steps
-		mine := all.passTurn(c)
+		mine := slices.DeleteFunc(all.passTurn(c), b.restsCalendar)
 		if b.appointmentsCrowded(mostBytes) || b.allowance(Work{Service: c.service()}) == Limited {
 			// No call is abandoned before a timer that was due in time to complete it.
 			own := c.service()

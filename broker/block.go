@@ -51,6 +51,8 @@ type Env struct {
 	// Limits bounds the runs of slow services. It too comes from the proposer. It has the limit of each service's
 	// queued work, in the registry's order, and then likewise of each Send.
 	Limits []Limit
+	// Rests come from the proposer too.
+	Rests []Rest
 	// Orders are the admin's, to skip calls (R23). Any bytes are safe.
 	Orders []byte
 	// PassedOver names the peers whose deliveries the proposer has seen wait for room (R8). Any names are safe.
@@ -116,6 +118,7 @@ type Block struct {
 	// turnOf has the routes of the pair whose head is being tried, or nil.
 	turnOf   *peerRoutes
 	skipping skipping
+	rests    []Rest
 	retries  retries
 	backlogs backlogs
 	granting granting
@@ -175,6 +178,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
+	block.readRests()
 	block.readUnheard()
 	block.agenda = block.readAgenda()
 	block.retries.lead = block.retriesLead()

@@ -60,6 +60,9 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 	}
 	h := b.openAside(Run{Service: op.Service, Handler: "Invoke", Pair: b.ownPair(op.Service), Key: op.Key}, false)
+	if refusal := h.refuseRested(); refusal.Code.Refusal() {
+		return refusal
+	}
 	token, _ := splitOrigin(b.origin)
 	h.asideParent = b.origin
 	if failed := h.run(func() error {

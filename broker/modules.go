@@ -263,7 +263,7 @@ func (b *Block) burn(work Work, limits registry.ModuleLimits, result *abi.Result
 func (b *Block) allowanceOfPair(p *pair) Allowance {
 	work := p.queuedWork()
 	switch runaways := b.runaways[peersWork{work, p.routes}]; {
-	case runaways >= mostRunaways:
+	case runaways >= mostRunaways || b.restsHead(p):
 		return Spent
 	case runaways > 0:
 		return max(b.allowance(work), Limited)

@@ -36,6 +36,13 @@ func (c *calendar) service() string {
 	return service
 }
 
+// peer is empty for a service's own calendar.
+func (c *calendar) peer() string {
+	_, rest, _ := strings.Cut(c.name, "/")
+	peer, _, _ := strings.Cut(rest, "/")
+	return peer
+}
+
 // slot is where an appointment is.
 type slot struct{ second, position uint64 }
 

@@ -101,6 +101,8 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 	}
 	if handler == nil {
 		h.commit()
+	} else if refusal := h.refuseRested(); refusal.Code.Refusal() {
+		return refusal
 	} else if failed := h.run(func() error {
 		call.Payload = h.lend(call.Payload)
 		return handler(h, call)

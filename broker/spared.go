@@ -26,9 +26,7 @@ func (v *View) Spares(suspect Suspect, clockMs int64) bool {
 		known := v.keyed(new(idOf(call.Service(), call.Key)), call.Service(), call.Key)
 		return known.saved()
 	}
-	p, err := v.find(&ferryv1.Pair{
-		From: call.Pair.From.String(), To: call.Pair.To.String(), Lane: uint32(call.Pair.Lane),
-	})
+	p, err := v.find(namedPair(call.Pair))
 	if err != nil {
 		return false
 	}

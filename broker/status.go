@@ -37,10 +37,7 @@ func (v *View) find(named *ferryv1.Pair) (*pair, error) {
 	return v.pair(r, source, route.Pair{From: from, To: to, Lane: uint8(named.GetLane())}), nil
 }
 
-func (v *View) pairName(p *pair) *ferryv1.Pair {
-	named := v.addresses(p)
-	return &ferryv1.Pair{From: named.From.String(), To: named.To.String(), Lane: uint32(named.Lane)}
-}
+func (v *View) pairName(p *pair) *ferryv1.Pair { return namedPair(v.addresses(p)) }
 
 // LookupKey returns the status of the call that a service sent under a key.
 //

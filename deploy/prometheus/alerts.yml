@@ -63,7 +63,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "A handler has not returned on {{ $labels.process }}, and holds up its service or its ledger."
+          summary: "A handler has not returned on {{ $labels.process }}, and holds up its pair or its ledger."
 
       - alert: FerryNodeNotServing
         expr: ferry_ledger_serving == 0

@@ -1,7 +1,7 @@
 package runaway_test
 
 import (
-	"fmt"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-const rests = "the node quarantines its service"
+const rests = "the node quarantines its pair"
 
 // holdStill leaves a simulated ledger in a handler that hangs, for longer than a test takes.
 func holdStill(o *testnet.Operator) {
@@ -140,14 +140,26 @@ func TestARestEndsOnANodeThatMissedTheOrder(t *testing.T) {
 	}, "no longer quarantines")
 }
 
+// R23
 func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator) {
+		send(o, "hang")
+		o.Eventually("doctor", "stuck handler: customs", culprit)
+		o.Expect("call port/clerk customs/desk behave --wait 80s --timeout 10m", 0, "executed")
+		o.Expect("call port/echo customs/desk behave --lane 1 --wait 80s --timeout 10m", 0, "executed")
+		o.Expect("call customs/desk port/echo behave --wait 80s --timeout 10m", 0, "executed")
+		o.Eventually("doctor", "stuck handler: customs", culprit)
+	})
+}
+
+func TestAHandlerThatHangsDelaysNoOtherService(t *testing.T) {
 	o := running(t, "sim")
 	send(o, "hang")
-	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, rests)
-	o.Eventually("call port/echo customs/echo x", "executed")
+	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, "a handler is taking long")
+	o.Expect("call port/echo customs/echo x --wait 80s --timeout 10m", 0, "executed")
 	var wrong error
-	if _, stderr, code := o.Try("call", "port/clerk", "customs/desk", "behave", "--wait", "3s"); code != 0 {
-		wrong = fmt.Errorf("another caller's call: %s", stderr)
+	if strings.Contains(logOf(o, nodes(o)[0]), rests) {
+		wrong = errors.New("the call waited until the node had started afresh")
 	}
-	openbug.Shows(t, "A handler that hangs holds up its whole service", wrong)
+	openbug.Shows(t, "A handler that hangs stops its ledger for 10 s", wrong)
 }

@@ -47,6 +47,9 @@ func (h *Host) Allow(height uint64) func(broker.Work) broker.Allowance {
 // Limits is [handlers.Watcher.Limits].
 func (h *Host) Limits() []broker.Limit { return h.handlers.Limits() }
 
+// Rests is [handlers.Watcher.Rests].
+func (h *Host) Rests() []broker.Rest { return h.handlers.Rests() }
+
 // Overrun is [handlers.Watcher.Overrun].
 func (h *Host) Overrun(height uint64, limits []broker.Limit, tolerated, lasted time.Duration) (services []string) {
 	return h.handlers.Overrun(height, limits, tolerated, lasted)

@@ -28,7 +28,7 @@ Within one process, one endless input already costs only itself and a core, and 
 
 The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
 
-## Handlers in blocks: open
+## Handlers in blocks
 
 A second process would let a node get rid of the run, which its restart already does. It would not say what the block's result is. Whether a run ends cannot be decided, and validators' clocks disagree on whether it has ended in time.
 
@@ -38,4 +38,4 @@ A second process would let a node get rid of the run, which its restart already 
   also name services and not pairs, and none of them means no runs. It needs a new field in blocks, and in each engine a way to abandon a trial. It was not built.
 - **Counting steps** is deterministic, and is what gas does. Native code can be counted only where it calls `Get` or `Set`, which misses a loop that computes or sleeps, as in the test.
 
-`TestAHandlerThatHangsHoldsUpOnlyItsPair` shows it.
+The second was built later, for rules 8: see [resting](../resting.md#only-the-pair-under-rules-8), which has its cost. `TestAHandlerThatHangsHoldsUpOnlyItsPair` shows it.

@@ -8,6 +8,7 @@ An independent tester, a model, killed one of four validators while the admin sk
 
 If the app never repeats its call, no block skips it. But every proposer that has the order puts it in its blocks. So a node now records an order that a decided block carries against its own suspect, if a block would obey it. No rule changes.
 
-**Left:** a node that comes back after the order has lapsed on all the others still rests, and `doctor` names it. Nothing in the state tells of an order that no block obeyed. `TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach` shows it.
+**Later:** a node that came back after the order had lapsed on all the others still rested, since nothing in the state tells of an order that no block obeyed. An order rides in 3,072 blocks at least, so a node that has run none of the last 2,048 now forgets its suspects that are apps' calls.
+If no order was given and the app sends the call again, that node hangs for 10 s once more while the others go on. `TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach` shows it. Its node used to begin at the later height, with no absence to see, and now passes over the blocks between.
 
 **Tests.** `TestARestEndsOnANodeThatWasDownDuringTheSkip`, `TestARestEndsOnANodeThatMissedTheOrder`, `TestANodeLearnsFromABlockOnlyAnOrderThatTheBlockWouldObey` and `TestR23ASkipIsKnownFromTheStateAndOnlySinceItsBlock`.

@@ -22,7 +22,7 @@ type drafting struct {
 
 func (b *ballot) newDrafting(stamp time.Time) *drafting {
 	carried := riders{limits: b.host.Limits(), orders: b.host.Orders(uint64(b.height)), testimony: b.testimony()}
-	carried.passedOver, carried.unheard = b.host.PassedOver(), b.host.Unheard()
+	carried.passedOver, carried.unheard, carried.rests = b.host.PassedOver(), b.host.Unheard(), b.host.Rests()
 	carried.passed, carried.doubt = b.passedUntil(stamp), b.doubtUntil(stamp)
 	m := newManifest(b.height, stamp, b.host.Proposal(), carried.encode(b.chain.rules))
 	return &drafting{content: content{manifest: m}, taken: map[*txn.Tx]bool{}}

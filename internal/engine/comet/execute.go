@@ -147,7 +147,7 @@ func (x *execution) begin(c *content) error {
 		Height: height, Time: x.time, Clock: c.stamp, Interval: x.pace.Interval(), Steps: x.pace.BlockSteps,
 		Bytes: x.pace.BlockBytes, Proposal: c.choices, Limits: x.riders.limits, Orders: x.riders.orders,
 		PassedOver: x.riders.passedOver, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers, FollowsPace: true,
-		Effects: x.effects, Doubt: x.doubt(before.Registry()), Unheard: x.riders.unheard,
+		Effects: x.effects, Doubt: x.doubt(before.Registry()), Unheard: x.riders.unheard, Rests: x.riders.rests,
 	})
 	return nil
 }

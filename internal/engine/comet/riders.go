@@ -6,7 +6,9 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/skip"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	passedRules = 7
 	// doubtPlace comes before a doubt, and unheardPlace before the unheard peers, which follow for the same reason.
 	doubtPlace, unheardPlace = math.MaxUint32 - 2, math.MaxUint32 - 3
+	// restsPlace comes before the rests, which are the last of those.
+	restsPlace = math.MaxUint32 - 4
 )
 
 // riders are the parts of a manifest that most blocks leave empty.
@@ -40,6 +44,8 @@ type riders struct {
 	doubt broker.Doubt
 	// unheard is as in broker.Env.
 	unheard broker.Unheard
+	// rests are as in broker.Env.
+	rests []broker.Rest
 }
 
 // encodedRiders can be read only by one who knows how many services the ledger has.
@@ -69,6 +75,12 @@ func (r riders) encode(rules uint32) encodedRiders {
 	if u := r.unheard; len(u.Peers) > 0 && rules >= registry.GuardedRules {
 		out = appendPeers(codec.AppendUints(out, unheardPlace, uint64(u.SinceMs)), u.Peers)
 		out = codec.AppendBool(out, len(u.Peers) > maxNamed)
+	}
+	if len(r.rests) > 0 && rules >= broker.RestRules {
+		out = codec.AppendUints(out, restsPlace, uint64(len(r.rests)))
+		for _, rest := range r.rests {
+			out = codec.AppendBool(skip.AppendCall(out, rest.Call), rest.OfPeer)
+		}
 	}
 	return encodedRiders{true, string(out)}
 }
@@ -102,7 +114,7 @@ func (e encodedRiders) decode(services int) riders {
 	r.orders, r.testimony, r.passedOver = in.Bytes(), in.Bytes(), readPeers(&in)
 	for in.Len() > 0 {
 		place := in.Uint()
-		if place >= unheardPlace {
+		if place >= restsPlace {
 			r.readLast(&in, place)
 			break
 		}
@@ -130,5 +142,11 @@ func (r *riders) readLast(in *codec.Reader, place uint64) {
 	}
 	if place == unheardPlace {
 		r.unheard = broker.Unheard{SinceMs: in.Int(), Peers: readPeers(in), Others: in.Bool()}
+		place = in.Uint()
+	}
+	if place == restsPlace {
+		for range in.UpTo(limit.BlockOrders) {
+			r.rests = append(r.rests, broker.Rest{Call: skip.ReadCall(in), OfPeer: in.Bool()})
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/skip"
 )
 
 var someRiders = riders{
@@ -112,6 +113,22 @@ func TestUnheardPeersRideOnlyUnderRules8(t *testing.T) {
 		got := waiting.encode(passedRules + 1).decode(2).unheard
 		if !got.Has("bank") || got.Has("mint") != (count > maxNamed) || got.SinceMs != 7 {
 			t.Errorf("%d come back as %+v", count, got)
+		}
+	}
+}
+
+func TestRestsRideOnlyUnderRules8(t *testing.T) {
+	for _, unheard := range []broker.Unheard{{}, {SinceMs: 5, Peers: []string{"port"}}} {
+		plain := someRiders
+		plain.unheard = unheard
+		resting := plain
+		resting.rests = []broker.Rest{{Call: skip.Call{Handler: "Execute", Index: 2}}, {OfPeer: true}}
+		if got := resting.encode(broker.RestRules - 1); got != plain.encode(broker.RestRules-1) {
+			t.Errorf("under rules 7 they are %+v", got)
+		}
+		got := resting.encode(broker.RestRules).decode(2)
+		if !slices.Equal(got.rests, resting.rests) || !reflect.DeepEqual(got.unheard, unheard) {
+			t.Errorf("they come back as %+v", got)
 		}
 	}
 }

@@ -131,6 +131,7 @@ func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
 		Height: height, Time: blockTime, Interval: c.Schedule.Interval, Finality: c.Finality,
 		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.succeed, Proposal: c.host.Proposal(),
 		Allow: c.host.Allow(height), Orders: c.host.Orders(height), PassedOver: c.host.PassedOver(),
+		Rests: c.host.Rests(),
 	}
 }
 

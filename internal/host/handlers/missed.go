@@ -3,6 +3,7 @@ package handlers
 import (
 	"slices"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
@@ -36,5 +37,14 @@ func (h *Watcher) LearnOrders(carried []byte, height uint64) {
 			}
 		}
 		h.acquitOrdered(height + 1)
+	}
+}
+
+// forgetAfterAbsence takes the height of a block that the node has run. If it has run none for so long that an order
+// may have come and gone, it forgets the suspects that are apps' calls, since nothing in the state tells of those.
+// One that is sent again and hangs costs only this node 10 s, if the others still suspect it.
+func (h *Watcher) forgetAfterAbsence(height uint64) {
+	if before := h.lastRun.Swap(height); before > 0 && height > before+skip.Reach/2 {
+		h.Acquit(func(suspect broker.Suspect) bool { return suspect.ByKey() })
 	}
 }

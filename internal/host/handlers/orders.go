@@ -60,6 +60,7 @@ func (o *orders) load(signed func() uint64) error {
 
 // Ran notes a block that this node has run.
 func (h *Watcher) Ran(height uint64) {
+	h.forgetAfterAbsence(height)
 	h.orders.passOver(height - 1)
 	h.orders.executed.CompareAndSwap(height-1, height)
 }

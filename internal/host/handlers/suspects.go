@@ -13,8 +13,8 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// A suspect is a call whose handler has hung in an undecided block, or has ended the process. Its kind of work rests:
-// this node proposes no run of it, and votes against a block that reaches the call. So the other services go on, and
+// A suspect is a call whose handler has hung in an undecided block, or has ended the process. Its pair rests:
+// this node proposes no run there, and votes against a block that reaches the call. So the other pairs go on, and
 // no verdict changes. No rest ends on a timer, which would bring the halt back. See journal/resting.md.
 
 const (
@@ -50,7 +50,7 @@ func (h *Watcher) recallSuspects() {
 	}
 	h.eraseNote()
 	for _, suspect := range h.suspects {
-		h.logger.Error("a handler has hung or ended this node's process, so the node quarantines its service",
+		h.logger.Error("a handler has hung or ended this node's process, so the node quarantines its pair",
 			"handler", suspect.String())
 	}
 }
@@ -66,7 +66,7 @@ func (h *Watcher) write(name string, suspects ...broker.Suspect) error {
 
 func (h *Watcher) writeSuspects() {
 	if err := h.write(suspectsFile, h.suspects...); err != nil {
-		h.logger.Warn("cannot record which services are quarantined", "error", err)
+		h.logger.Warn("cannot record which pairs are quarantined", "error", err)
 	}
 }
 
@@ -81,7 +81,7 @@ func (h *Watcher) acquit(harmless func(broker.Suspect) bool) {
 		if !harmless(suspect) {
 			return false
 		}
-		h.logger.Info("the node no longer quarantines a service on this call's account", "handler", suspect.String())
+		h.logger.Info("the node no longer quarantines a pair on this call's account", "handler", suspect.String())
 		return true
 	})
 	if len(h.suspects) < before {
@@ -101,22 +101,13 @@ func (h *Watcher) acquitOrdered(height uint64) {
 	h.Acquit(func(suspect broker.Suspect) bool { return h.orders.against(suspect.Call, height) })
 }
 
-// Released reports whether the next block would skip a call, and nothing here holds up its kind of work.
+// Released reports whether the next block would skip a call, and nothing here holds it up.
 func (h *Watcher) Released(call skip.Call) bool {
 	_, published := h.latest()
 	h.acquitOrdered(published + 1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.orders.against(call, published+1) && h.looks < warnAfterLooks && !h.rests(workOf(call))
-}
-
-func workOf(call skip.Call) broker.Work {
-	return broker.Work{Service: call.Service(), Send: call.ByKey()}
-}
-
-// rests needs the lock.
-func (h *Watcher) rests(work broker.Work) bool {
-	return slices.ContainsFunc(h.suspects, func(suspect broker.Suspect) bool { return work == workOf(suspect.Call) })
+	return h.orders.against(call, published+1) && h.looks < warnAfterLooks && !h.holdsUp(call)
 }
 
 // hasHung reports whether the run in hand should become a suspect. It needs the lock.

@@ -1,5 +1,5 @@
 // Package handlers watches contracts' handlers as they run in blocks. It times them, limits the slow ones, rests the
-// service of one that hangs or ends the process, and keeps the admins' orders to skip such a call.
+// pair of one that hangs or ends the process, and keeps the admins' orders to skip such a call.
 package handlers
 
 import (
@@ -65,6 +65,9 @@ type Watcher struct {
 	noted     bool
 	waryUntil time.Duration
 
+	// lastRun is the last block that the node has run or signed, or zero.
+	lastRun atomic.Uint64
+
 	// helping counts the goroutines that run Decode handlers ahead of their turn.
 	helping atomic.Int32
 
@@ -98,6 +101,9 @@ func New(config Config) (*Watcher, error) {
 	}
 	if config.Process.Dir == "" {
 		return h, nil
+	}
+	if config.Process.Signed != nil {
+		h.lastRun.Store(config.Process.Signed())
 	}
 	h.recallSuspects()
 	return h, h.orders.load(config.Process.Signed)

@@ -104,7 +104,7 @@ func stuck(l *Ledger, nodes int) Finding {
 		"correct the contract, and restart every node with it; docs/on-call/runbook.md has the conditions")
 	if l.Skip != "" {
 		f.Next = fmt.Sprintf("wait if it is only slow, or skip it for this one call with `%s`; after 10 s the nodes "+
-			"quarantine its service, and a restart of them all tries it again", l.Skip)
+			"quarantine its pair, and a restart of them all tries it again", l.Skip)
 	}
 	if 3*len(l.StuckNodes) < nodes {
 		f.Next = fmt.Sprintf("restart %s, since so few nodes prove nothing; if they all run and no block comes: %s",

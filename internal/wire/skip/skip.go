@@ -55,6 +55,14 @@ const MarkBytes = 8
 // Ledger is the one on which the handler runs.
 func (c Call) Ledger() string { return c.end().Ledger }
 
+// Peer is the ledger at the pair's other end.
+func (c Call) Peer() string {
+	if c.end() == c.Pair.To {
+		return c.Pair.From.Ledger
+	}
+	return c.Pair.To.Ledger
+}
+
 // Service is the one whose handler it is.
 func (c Call) Service() string { return c.end().Service }
 
@@ -119,12 +127,27 @@ func (o Order) signedBytes(target txn.Target) []byte {
 }
 
 func (o Order) appendUnsigned(out []byte) []byte {
-	out = codec.AppendUints(out, o.Height, o.Index, uint64(o.Pair.Lane))
-	from, to := o.Pair.From, o.Pair.To
-	for _, text := range []string{o.Handler, from.Ledger, from.Service, to.Ledger, to.Service, o.Key} {
+	return AppendCall(codec.AppendUints(out, o.Height), o.Call)
+}
+
+// AppendCall encodes a call.
+func AppendCall(out []byte, c Call) []byte {
+	out = codec.AppendUints(out, c.Index, uint64(c.Pair.Lane))
+	from, to := c.Pair.From, c.Pair.To
+	for _, text := range []string{c.Handler, from.Ledger, from.Service, to.Ledger, to.Service, c.Key} {
 		out = codec.AppendBytes(out, text)
 	}
 	return out
+}
+
+// ReadCall undoes AppendCall.
+func ReadCall(r *codec.Reader) (c Call) {
+	c.Index, c.Pair.Lane = r.Uint(), uint8(r.UpTo(math.MaxUint8))
+	from, to := &c.Pair.From, &c.Pair.To
+	for _, text := range []*string{&c.Handler, &from.Ledger, &from.Service, &to.Ledger, &to.Service, &c.Key} {
+		*text = r.Text()
+	}
+	return c
 }
 
 // Encode puts orders end to end.
@@ -139,12 +162,7 @@ func Encode(orders ...Order) (out []byte) {
 // It checks no signature.
 func Decode(encoded []byte) (orders []Order) {
 	for r := codec.NewReader(encoded); r.Len() > 0 && len(orders) < limit.BlockOrders; {
-		var o Order
-		o.Height, o.Index, o.Pair.Lane = r.Uint(), r.Uint(), uint8(r.UpTo(math.MaxUint8))
-		from, to := &o.Pair.From, &o.Pair.To
-		for _, text := range []*string{&o.Handler, &from.Ledger, &from.Service, &to.Ledger, &to.Service, &o.Key} {
-			*text = r.Text()
-		}
+		o := Order{Height: r.Uint(), Call: ReadCall(&r)}
 		copy(o.Signature[:], r.Take(ed25519.SignatureSize))
 		if r.Err() == nil {
 			orders = append(orders, o)
