@@ -70,6 +70,8 @@ type Env struct {
 	RanOutside func() bool
 	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
+	// Account, if set, is filled in by the time of AfterHandlers. It needs Effects.
+	Account *Account
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
 }

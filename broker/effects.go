@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/document"
 )
 
 // Effects has a checksum, for each service, of all that its handlers did in one block. It is no part of the block's
@@ -41,12 +42,16 @@ func (b *Block) addEffect(effect []byte) {
 // sumEffects brings the Effects up to date, with one more that follows all that were gathered.
 func (b *Block) sumEffects(last []byte) {
 	if u := &b.unsummed; len(u.bytes)+len(last) > 0 {
+		b.trace(u.service, u.bytes, last)
 		sum := crc32.Update(b.env.Effects[u.service], castagnoli, u.bytes)
 		b.env.Effects[u.service], u.bytes = crc32.Update(sum, castagnoli, last), u.bytes[:0]
 	}
 }
 
-func (b *Block) finishEffects() { b.gatherEffects("") }
+func (b *Block) finishEffects() {
+	b.gatherEffects("")
+	b.closeAccount()
+}
 
 // noteEffects follows a run's commit, which sorts its writes, or its discard.
 func (h *handlerContext) noteEffects(failed *failure) {
@@ -66,16 +71,32 @@ func (h *handlerContext) noteEffects(failed *failure) {
 	for i := range h.sends {
 		s := &h.sends[i]
 		u.bytes = codec.AppendUints(append(u.bytes, s.digest[:]...), uint64(s.message.DeadlineMs))
+		u.note(s.message.Long)
 	}
 	for _, e := range h.endings {
-		u.bytes = codec.AppendUints(u.bytes, e.index, uint64(e.reason))
+		u.bytes = codec.AppendUints(append(u.bytes, e.pair.id...), e.index, uint64(e.reason))
+		u.noteDocuments(e.attachments)
 		b.addEffect(e.result)
 	}
+	u.note(h.defers)
+	u.noteDocuments(h.attachments)
 	for _, t := range h.timers {
 		u.bytes = codec.AppendUints(u.bytes, uint64(t.dueMs))
 		b.addEffect(t.payload)
 	}
 	b.addEffect(b.events.Logs[h.logsFrom:])
+}
+
+func (u *unsummed) note(rare bool) {
+	if rare {
+		u.bytes = append(u.bytes, 1)
+	}
+}
+
+func (u *unsummed) noteDocuments(refs document.Refs) {
+	if len(refs) > 0 {
+		u.bytes = refs.Append(u.bytes)
+	}
 }
 
 // noteResult adds what an Execute has returned.

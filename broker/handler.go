@@ -162,6 +162,7 @@ func guard(inBroker *bool, word func(string) string, handler func() error, panic
 
 // run commits the handler's effects if it succeeds, and discards them if not.
 func (h *handlerContext) run(handler func() error) *failure {
+	h.beginTrace()
 	failed := h.watched(handler)
 	if failed != nil {
 		h.discard()

@@ -11,10 +11,20 @@ import (
 type Suspect struct {
 	skip.Order
 	DeadlineMs int64
+	// Differs says that it returned, but did something else on other validators.
+	Differs bool `json:",omitempty"`
 }
 
 // Suspect names the run in any block.
-func (r Run) Suspect() Suspect { return Suspect{r.Order(), r.DeadlineMs} }
+func (r Run) Suspect() Suspect { return Suspect{Order: r.Order(), DeadlineMs: r.DeadlineMs} }
+
+// Explain names it for an operator.
+func (s Suspect) Explain() string {
+	if s.Differs {
+		return s.String() + skip.Differs
+	}
+	return s.String()
+}
 
 // Spares reports whether no run can have a suspect's name any more, once a block's clock has shown a time.
 func (v *View) Spares(suspect Suspect, clockMs int64) bool {

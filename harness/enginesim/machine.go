@@ -142,6 +142,12 @@ func (m *machine) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte("copying from the other nodes")) {
 		m.world.count("a copy of the state")
 	}
+	if bytes.Contains(line, []byte("a handler is not deterministic")) {
+		m.world.count("a blamed run")
+	}
+	if bytes.Contains(line, []byte("a quorum's contracts did something else")) {
+		m.world.count("an outvoted node")
+	}
 	if bytes.Contains(line, []byte("two conflicting votes")) {
 		m.world.hearAccusation(string(line))
 	}

@@ -31,7 +31,7 @@ func (w *world) found() {
 		return netfile.LedgerPlan{ValidatorCount: validators, GatewayCount: 2, Ledger: netfile.Ledger{
 			Name: name, Engine: netfile.Comet, BlockMS: int(w.shape.interval.Milliseconds()), BlockMiB: 2,
 			BlockSteps: w.shape.blockSteps, EmptyBlocks: &emptyBlocks, Rules: w.rules,
-			Services: []netfile.Service{{Name: "count", Contract: "count", Callers: []string{"*"}}},
+			Services: append(fickleServices(), netfile.Service{Name: "count", Contract: "count", Callers: []string{"*"}}),
 		}}
 	}
 	var err error
@@ -70,7 +70,7 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 	}
 	config := comet.Config{
 		Network: w.file.Name, Ledger: l.Name, Genesis: w.file.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Contracts: map[string]contract.Contract{"count": w.counter()},
+		Contracts: map[string]contract.Contract{"count": w.counter(), "fickle": fickle},
 		Interval:  l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
 		EmptyBlocks: l.MakesEmptyBlocks(),
 		Key:         key, ValidatorKeys: w.layout.SigningKeys(l, index), Watermark: keysDir + "/watermark",

@@ -137,7 +137,7 @@ func build(t *testing.T, edits ...overlay.Edit) program {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	return program{path: path, environment: []string{"LIES=" + os.Getenv("LIES")}}
+	return program{path: path, environment: []string{"LIES=" + os.Getenv("LIES"), "FICKLE=" + os.Getenv("FICKLE")}}
 }
 
 var module, _ = filepath.Abs(filepath.Join("..", ".."))

@@ -88,6 +88,9 @@ func (w *world) run() {
 	}
 	for _, app := range apps {
 		go app.keepBusy()
+		if fickleServices() != nil {
+			go app.invokeFickle()
+		}
 	}
 	w.storm()
 	w.stormy = false

@@ -1,13 +1,12 @@
 package runaway_test
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
+	"regexp"
 	"testing"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // jumble ranges over a map that has too many orders for two validators to meet the same one.
@@ -26,40 +25,40 @@ func jumble(ctx contract.Context, _ contract.Call) ([]byte, error) {
 	return []byte("listed"), nil
 }
 
-func TestAHandlerThatRangesOverAMapIsNamedAndTheLedgerResumes(t *testing.T) {
-	o := running(t, "comet")
-	const blamed = "the results differ in the handlers of service desk"
-	send(o, "jumble")
-	o.Eventually("doctor", "unreachable ledger: customs", blamed+`"`, "Validators that disagree")
-	all := nodes(o)
-	for _, node := range all {
-		until(o, "its log", func() string { return logOf(o, node) }, blamed)
-		until(o, "its readiness", func() string { return readiness(o, node) }, blamed)
-	}
+const differs = "whose result differs between validators"
 
-	// The runbook's way out.
-	aside := t.TempDir()
-	for _, node := range all {
-		o.Stop(node.Name)
-		o.Must(os.Rename(o.Layout.NodeData(node.Name), filepath.Join(aside, node.Name)))
-		o.Must(os.Rename(o.Layout.Watermark(node.Name), filepath.Join(aside, node.Name+".watermark")))
-	}
-	o.Expect("restore customs "+filepath.Join(aside, all[0].Name), 0, "Restored customs")
+func TestAHandlerThatRangesOverAMapIsNamedAndRunsOnACorrectedBuild(t *testing.T) {
+	o := running(t, "comet")
+	send(o, "jumble")
+	o.Eventually("doctor", "stuck handler: customs", culprit, differs, "Validators that disagree")
 	restartCorrected(o)
 	o.Eventually("trace behind", "executed")
 	o.Eventually("trace culprit", "executed", "listed")
 	o.Expect("call port/echo customs/desk jumble", 0, "executed", "index 4")
 }
 
-func TestAHandlerThatRangesOverAMapHoldsUpOnlyItsService(t *testing.T) {
+func TestAHandlerThatRangesOverAMapHoldsUpOnlyItsPairUntilItIsSkipped(t *testing.T) {
 	o := running(t, "comet")
 	send(o, "jumble")
-	for _, node := range nodes(o) {
-		until(o, "its log", func() string { return logOf(o, node) }, "differ in the handlers of service desk")
-	}
-	var wrong error
-	if _, stderr, code := o.Try("call", "port/echo", "customs/echo", "x", "--wait", "5s"); code != 0 {
-		wrong = fmt.Errorf("a call to another service: %s", stderr)
-	}
-	openbug.Shows(t, "A contract that is not deterministic halts its ledger", wrong)
+	o.Eventually("doctor", "stuck handler: customs", culprit, differs)
+	o.Expect("call port/echo customs/echo x --wait 80s --timeout 10m", 0, "executed")
+	o.Expect("call port/clerk customs/desk behave --wait 80s --timeout 10m", 0, "executed")
+	obey(o, "Execute port/echo customs/desk 2")
+	o.Eventually("trace behind", "executed")
+	o.Expect("trace culprit", 0, "failed", "skipped")
+}
+
+func TestAHandlerThatRangesOverAMapHoldsUpOnlyItsServiceUnderRules7(t *testing.T) {
+	t.Parallel()
+	o := testnet.New(t)
+	t.Cleanup(o.LogOnFailure)
+	o.OK("init", "--engine", "comet", "--relays", "1", "--block-ms", "200", "--service", "customs/desk=unruly")
+	file, err := os.ReadFile(o.Layout.File)
+	o.Must(err)
+	o.Must(os.WriteFile(o.Layout.File, regexp.MustCompile(`rules = \d+`).ReplaceAll(file, []byte("rules = 7")), 0o600))
+	o.Start()
+	o.Expect("admin show customs", 0, "rules 7")
+	send(o, "jumble")
+	o.Eventually("doctor", "stuck handler: customs", culprit, differs)
+	o.Expect("call port/echo customs/echo x --wait 80s --timeout 10m", 0, "executed")
 }

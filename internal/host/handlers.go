@@ -50,6 +50,9 @@ func (h *Host) Limits() []broker.Limit { return h.handlers.Limits() }
 // Rests is [handlers.Watcher.Rests].
 func (h *Host) Rests() []broker.Rest { return h.handlers.Rests() }
 
+// Blame is [handlers.Watcher.Blame].
+func (h *Host) Blame(run broker.Suspect) { h.handlers.Blame(run) }
+
 // Overrun is [handlers.Watcher.Overrun].
 func (h *Host) Overrun(height uint64, limits []broker.Limit, tolerated, lasted time.Duration) (services []string) {
 	return h.handlers.Overrun(height, limits, tolerated, lasted)

@@ -53,7 +53,7 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 func (h *Host) stuckRun() (name string, order []byte) {
 	run, stuck := h.handlers.StuckRun()
 	if suspect, rests := h.handlers.Suspect(); rests && !stuck {
-		return suspect.String(), skip.Encode(suspect)
+		return suspect.Explain(), skip.Encode(suspect.Order)
 	} else if !stuck {
 		return "", nil
 	}

@@ -54,7 +54,7 @@ func (n *node) perform(effect any) error {
 	case decide.Report:
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
-		e.InDoubt = n.disk.hindsight.IsInDoubt()
+		e.InDoubt, e.Compares = n.disk.hindsight.IsInDoubt(), true
 		encoded, _ := json.Marshal(e) // every field has a type that marshals
 		n.broadcast(reportMessage, e.Height, encoded)
 
@@ -101,6 +101,12 @@ func (n *node) perform(effect any) error {
 		b.judgeTrial(e.Tolerated)
 	case decide.Need:
 		b.watched.Needed.Store(true)
+	case decide.Result:
+		n.broadcast(resultMessage, b.height, encodeResult(e))
+	case decide.Trace:
+		b.traced.Store(true)
+	case decide.Blame:
+		n.host.Blame(b.watched.account.Runs[e.Run].Suspect)
 	default:
 		panic(fmt.Sprintf("comet: an effect of type %T", effect))
 	}

@@ -53,6 +53,7 @@ type executed struct {
 	record  *ledgerv1.Block
 	out     broker.Output
 	effects broker.Effects
+	account *broker.Account
 	orders  []byte
 	// skipped counts the transactions that changed nothing.
 	skipped int
@@ -65,7 +66,8 @@ type execution struct {
 	executor
 	draft *store.Draft
 	// last is the block before, or nil for the first.
-	last *ledgerv1.Block
+	last    *ledgerv1.Block
+	account *broker.Account
 	// lastTopics are found with the first part, since that takes milliseconds after a large block.
 	lastTopics []catalog.Topic
 
@@ -82,7 +84,7 @@ type execution struct {
 
 // execute runs a whole block.
 func (e executor) execute(draft *store.Draft, last *ledgerv1.Block, c *content) (*executed, error) {
-	return (&execution{executor: e, draft: draft, last: last}).advance(c)
+	return (&execution{executor: e, draft: draft, last: last, account: new(broker.Account)}).advance(c)
 }
 
 // advance runs what a content adds to the one before, which it must extend. It returns no block for a partial one.
@@ -123,7 +125,7 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 		record.GetHeight(), x.draft.Digest(), report, c.choices.Seed))
 	return &executed{
 		draft: x.draft, record: record, out: out, effects: x.effects, orders: x.riders.orders, skipped: x.skipped,
-		took: x.took + time.Since(began),
+		took: x.took + time.Since(began), account: x.account,
 	}, nil
 }
 
@@ -148,6 +150,7 @@ func (x *execution) begin(c *content) error {
 		Bytes: x.pace.BlockBytes, Proposal: c.choices, Limits: x.riders.limits, Orders: x.riders.orders,
 		PassedOver: x.riders.passedOver, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers, FollowsPace: true,
 		Effects: x.effects, Doubt: x.doubt(before.Registry()), Unheard: x.riders.unheard, Rests: x.riders.rests,
+		Account: x.account,
 	})
 	return nil
 }

@@ -96,6 +96,8 @@ type node struct {
 	stopSearch, stopCopying, stopBackfill func()
 	// resumedLocked says that CometBFT's log showed a lock when the node last resumed.
 	resumedLocked bool
+	// outvoted counts the last blocks with contracts that a quorum has run differently.
+	outvoted int
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {

@@ -32,6 +32,8 @@ const (
 	// probeMessage is answered at once by an echoMessage.
 	probeMessage
 	echoMessage
+	// resultMessage has what its sender's contracts did in a trial.
+	resultMessage
 )
 
 const (
@@ -212,6 +214,8 @@ func (n *node) take(m message) error {
 		return waiting.takeAttestation(m.body)
 	case m.kind == decisionMessage:
 		return b.takeDecision(m)
+	case m.kind == resultMessage && m.height == b.height:
+		n.takeResult(m)
 	case m.height < b.height || b.decision != nil:
 	case m.kind == voteMessage:
 		if vote, invalid := bft.DecodeVote(m.body); invalid == nil {

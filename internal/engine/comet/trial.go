@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -26,6 +27,9 @@ type trial struct {
 	began atomic.Pointer[time.Time]
 	// passed is set once no handler is left to run, and failed if the node must not vote for the block.
 	passed, failed atomic.Bool
+	// account and result may be read once it has passed. result is nil if it ran no contract, or not to its end.
+	account broker.Account
+	result  *decide.Result
 	// wasted is the time.Duration that has gone on transactions which a sound proposer's mempool turns away.
 	wasted atomic.Int64
 	// abandoned stops the run after the handler in hand, and quit ends its wait for another part.
@@ -102,12 +106,15 @@ func (b *ballot) tryAfter(before *trial, c *content) {
 			t.stopIfAbandoned()
 		}
 		e.afterHandlers = sync.OnceFunc(func() {
+			t.result = resultOf(t.manifest().id, &t.account)
 			t.passed.Store(true)
 			wakeDriver()
 			runtime.Gosched() // Even on one thread, the prevote travels while the block is sealed.
 		})
 		var err error
-		t.block, err = t.run(b.ctx, &execution{executor: e, draft: b.disk.store.Begin(), last: b.last}, c)
+		t.account.Traced = b.traced.Load()
+		x := &execution{executor: e, draft: b.disk.store.Begin(), last: b.last, account: &t.account}
+		t.block, err = t.run(b.ctx, x, c)
 		if errors.Is(err, host.ErrOrdered) || errors.Is(err, errAbandoned) {
 			t.failed.Store(true)
 		}
@@ -157,6 +164,9 @@ func (b *ballot) watchTrial() (seen decide.Trial) {
 	}
 	seen.Passed = b.watched.passed.Load() // read first, since a trial that is stopped fails and then passes
 	seen.Failed, seen.Manifest = b.watched.failed.Load(), b.watched.manifest().id
+	if seen.Passed {
+		seen.Result = b.watched.result
+	}
 	if began := b.watched.began.Load(); began != nil {
 		seen.Began = *began
 	}

@@ -84,6 +84,9 @@ func (h *Watcher) eraseNote() {
 // vet stops a run that must not begin. It reports whether the run is a suspect's in a block that cannot be refused.
 // That one is to hang in place of ending the process again, so the node stays up to name it and to take the order.
 func (h *Watcher) vet(run *broker.Run) (park bool) {
+	if len(h.suspects) > 0 {
+		h.acquit(func(suspect broker.Suspect) bool { return suspect.Differs && suspect.Call == run.Call() })
+	}
 	if !h.optional() {
 		return false
 	}

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// A suspect is a call whose handler has hung in an undecided block, or has ended the process. Its pair rests:
+// A suspect is a call whose handler has hung in an undecided block, has ended the process, or is blamed. Its pair rests:
 // this node proposes no run there, and votes against a block that reaches the call. So the other pairs go on, and
 // no verdict changes. No rest ends on a timer, which would bring the halt back. See journal/resting.md.
 
@@ -45,13 +45,35 @@ func (h *Watcher) recallSuspects() {
 	case len(noted) != 1:
 		h.waryUntil = waryFor
 	case !names(h.suspects, noted[0].Call):
-		h.suspects = append(h.suspects[max(0, len(h.suspects)+1-limit.BlockOrders):], noted[0])
-		h.writeSuspects()
+		h.suspect(noted[0])
 	}
 	h.eraseNote()
 	for _, suspect := range h.suspects {
-		h.logger.Error("a handler has hung or ended this node's process, so the node quarantines its pair",
-			"handler", suspect.String())
+		h.logQuarantine(suspect)
+	}
+}
+
+func (h *Watcher) suspect(suspect broker.Suspect) {
+	h.suspects = append(h.suspects[max(0, len(h.suspects)+1-limit.BlockOrders):], suspect)
+	h.writeSuspects()
+}
+
+func (h *Watcher) logQuarantine(suspect broker.Suspect) {
+	why := "a handler has hung or ended this node's process"
+	if suspect.Differs {
+		why = "a handler is not deterministic, or differs between the validators' programs"
+	}
+	h.logger.Error(why+", so the node quarantines its pair", "handler", suspect.String())
+}
+
+// Blame makes a suspect of a run that did something else on over a third of the validators. It does no harm to run it
+// again, so the node still tries a block that reaches it, and then judges it afresh.
+func (h *Watcher) Blame(run broker.Suspect) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if run.Differs = true; !names(h.suspects, run.Call) {
+		h.suspect(run)
+		h.logQuarantine(run)
 	}
 }
 
@@ -65,6 +87,9 @@ func (h *Watcher) write(name string, suspects ...broker.Suspect) error {
 }
 
 func (h *Watcher) writeSuspects() {
+	if h.process.Dir == "" {
+		return
+	}
 	if err := h.write(suspectsFile, h.suspects...); err != nil {
 		h.logger.Warn("cannot record which pairs are quarantined", "error", err)
 	}
@@ -119,17 +144,17 @@ func (h *Watcher) hasHung() bool {
 	return h.optional() && h.noted && !h.parked && h.seen() >= patience
 }
 
-// Suspect returns the unsigned order that would end the oldest rest, if there is one.
-func (h *Watcher) Suspect() (skip.Order, bool) {
+// Suspect returns the oldest, if there is one, with the unsigned order that would end its rest.
+func (h *Watcher) Suspect() (broker.Suspect, bool) {
 	_, published := h.latest()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.suspects) == 0 {
-		return skip.Order{}, false
+		return broker.Suspect{}, false
 	}
 	// An order reaches only so far. Its height follows the ledger's in long strides, so that the nodes name the same.
 	const stride = skip.Reach / 4
-	order := h.suspects[0].Order
-	order.Height = max(order.Height, published-published%stride)
-	return order, true
+	oldest := h.suspects[0]
+	oldest.Height = max(oldest.Height, published-published%stride)
+	return oldest, true
 }

@@ -82,6 +82,8 @@ type Ledger struct {
 	pace registry.Pace
 	// surelyStuck says that one of StuckNodes must be sound.
 	surelyStuck bool
+	// stuckDiffers says that the handler has returned, but not alike on all validators.
+	stuckDiffers bool
 }
 
 // interval is the listed one, unless the ledger was read and has another.

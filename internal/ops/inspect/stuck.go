@@ -19,6 +19,8 @@ import (
 type stuckCall struct {
 	nodes   []string
 	heights map[uint64]int
+	// differing counts those that say it is not deterministic.
+	differing int
 }
 
 // noteStuck records the call that most of the ledger's nodes are stuck in or rest, if there is one. It words that from
@@ -44,13 +46,16 @@ func (l *Ledger) noteStuck(answers []probed, seats light.Set, height uint64) {
 		}
 		c.nodes = append(c.nodes, answer.Name)
 		c.heights[order.Height]++
+		if strings.HasSuffix(answer.said.GetStuckHandler(), skip.Differs) {
+			c.differing++
+		}
 		calls[named] = c
 		if cmp.Or(seats.Count(c.nodes...)-seats.Count(best.nodes...), len(c.nodes)-len(best.nodes)) > 0 {
 			most, best = named, c
 		}
 	}
 	l.StuckHandler, l.StuckNodes, l.surelyStuck = most.sentence, best.nodes, seats.Vouch(best.nodes...)
-	if most.call == (skip.Call{}) {
+	if l.stuckDiffers = 2*best.differing > len(best.nodes); most.call == (skip.Call{}) {
 		return
 	}
 	distance := func(h uint64) uint64 { return max(h, height+1) - min(h, height+1) }
@@ -105,6 +110,16 @@ func stuck(l *Ledger, nodes int) Finding {
 	if l.Skip != "" {
 		f.Next = fmt.Sprintf("wait if it is only slow, or skip it for this one call with `%s`; after 10 s the nodes "+
 			"quarantine its pair, and a restart of them all tries it again", l.Skip)
+	}
+	if l.stuckDiffers {
+		f = ledgerFinding(StuckHandler, l,
+			fmt.Sprintf("this is quarantined on %d of its %d nodes: %q%s", len(l.StuckNodes), nodes, l.StuckHandler,
+				skip.Differs),
+			`give the nodes one program, whose contract is deterministic; see "Validators that disagree" in `+
+				"docs/on-call/runbook.md")
+		if l.Skip != "" {
+			f.Next = fmt.Sprintf("skip it for this one call with `%s`, or %s", l.Skip, f.Next)
+		}
 	}
 	if 3*len(l.StuckNodes) < nodes {
 		f.Next = fmt.Sprintf("restart %s, since so few nodes prove nothing; if they all run and no block comes: %s",

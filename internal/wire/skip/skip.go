@@ -23,6 +23,9 @@ const (
 	// takes its place may lack the call, which a relay or gateway then brings again.
 	Reach = 4096
 
+	// Differs follows the name of a run that is to be skipped because it is not deterministic.
+	Differs = ", whose result differs between validators"
+
 	domain = "ferry/skip/v1"
 )
 

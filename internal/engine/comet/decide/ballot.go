@@ -65,6 +65,7 @@ type ballot struct {
 	heardDecided time.Time
 	// longestHold is the longest that a prevote has waited for a trial.
 	longestHold time.Duration
+	comparison
 }
 
 // Offer is a round's proposal.
@@ -111,7 +112,8 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 	n.ballot, n.cannotRun = b, false
 }
 
-// CannotRun says that the ballot is decided, and that its block must be copied, since this program cannot run it.
+// CannotRun says that the ballot is decided, and that its block must be copied, since this program cannot run it,
+// or not with the result that a quorum has.
 func (n *Node) CannotRun() { n.cannotRun = true }
 
 // Seat gives the last attested block, the node's validator keys, and the one with which it signs the ballot, if any.

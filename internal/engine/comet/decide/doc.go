@@ -12,6 +12,7 @@
 //   - ballot.go and steer.go: what it knows of the height in hand, and its part in deciding that.
 //   - rounds.go, absence.go and timeouts.go: which rounds it passes or leaves, and how long it waits in each.
 //   - cut.go and trial.go: when it cuts a block and its parts, and whether it votes for one that is slow.
+//   - results.go: whether its contracts did what the other validators' did.
 //   - late.go: whether it is slower than the others, and what follows from that.
 //   - repair.go and report.go: what it asks of its peers, and what it tells them and its operator.
 //

@@ -86,4 +86,8 @@ type (
 	Judge struct{ Tolerated time.Duration }
 	// Need has the trial run to its end, whatever its handlers do.
 	Need struct{}
+	// Trace has the ballot's later trials sum each run apart. A Result is an effect too, and goes to every peer.
+	Trace struct{}
+	// Blame makes a suspect of the trial's run at this place in its Result.
+	Blame struct{ Run int }
 )

@@ -192,6 +192,7 @@ func (n *Node) follow() {
 		n.do(Copy{})
 		return
 	}
+	n.compareResults()
 	switch {
 	case f.Decided || f.Unlifted != "":
 	case !b.opened.IsZero():

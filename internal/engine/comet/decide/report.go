@@ -17,7 +17,7 @@ const (
 )
 
 // Report is what a node tells its peers when it connects, and whenever it changes. The caller fills in Oldest, Proofs,
-// Signed, ClockUs and InDoubt.
+// Signed, ClockUs, InDoubt and Compares.
 type Report struct {
 	// Height is the last attested block in its store. It can give whole blocks from Oldest on.
 	Height int64 `json:"height"`
@@ -50,6 +50,8 @@ type Report struct {
 	LiftsTo uint32 `json:"lifts_to,omitempty"`
 	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
 	Wanted int64 `json:"wanted,omitempty"`
+	// Compares says that it tells its trials' results, as 0.7.0 does not.
+	Compares bool `json:"compares,omitempty"`
 	// CoreWait is as in Ballot.
 	CoreWait time.Duration `json:"core_wait_ns,omitempty"`
 }

@@ -34,6 +34,8 @@ type peer struct {
 	excused bool
 	// gone says that its place is empty.
 	gone bool
+	// result is that of its latest trial.
+	result Result
 }
 
 // standing decides from peers' reports whether this node may sign and answer.

@@ -22,6 +22,8 @@ type Trial struct {
 	Began time.Time
 	// Passed says that no handler is left to run, and Failed that the node must not vote for the block.
 	Passed, Failed bool
+	// Result is set with Passed, and stays the same pointer.
+	Result *Result
 }
 
 // Doubt is the machine's question whether to prevote for a block.
@@ -80,8 +82,12 @@ func (n *Node) settleDoubt() {
 		}
 		n.answer(true)
 	case onTrial:
-		if t.Passed || t.Failed {
-			n.answer(!t.Failed)
+		if t.Failed {
+			n.answer(false)
+		} else if t.Passed {
+			if may, known := n.mayBackResult(d.Round); known {
+				n.answer(may)
+			}
 		}
 	case d.Lost || stale:
 		n.answer(false)
