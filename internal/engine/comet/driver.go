@@ -151,7 +151,7 @@ func (n *node) facts() decide.Facts {
 	}
 	if b := n.ballot; b != nil {
 		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()
-		facts.Asking = b.polling
+		facts.Asking = b.polling || b.ran != nil
 		if n.core.Idle() {
 			facts.Work = n.awaitsWork() && (n.cfg.EmptyBlocks || n.host.Backlogged())
 			n.noteWanted()
@@ -218,7 +218,6 @@ func (n *node) resume() error {
 	}
 	n.seating.seat()
 	err := n.recallVotes()
-	n.resumedLocked = n.core.Votes().BacksABlock()
 	n.backfill()
 	return err
 }

@@ -23,6 +23,9 @@ type modelLedger struct {
 	*brokertest.Ledger
 	t    *testing.T
 	feed *feed.Feed
+	// beforeRead, if set, may hold up a read of inboxes, and refuses may turn an operation away at the gateway.
+	beforeRead func()
+	refuses    func(*txn.Op) *ferryv1.Failure
 
 	mu    sync.Mutex
 	queue []submission
@@ -39,16 +42,24 @@ func newModelLedger(t *testing.T, l *brokertest.Ledger) *modelLedger {
 	return m
 }
 
-// step makes a block so long after the last. A crowded one has no room for any operation.
+const roomySteps, crowdedSteps = 20_000, 32
+
+// filler takes a step, and does nothing.
+var filler = txn.Op{Kind: txn.Swamped, Service: "echo"}
+
+// step makes a block so long after the last. A crowded one has no room for any of the worker's operations.
 func (m *modelLedger) step(after time.Duration, crowded bool) brokertest.Block {
 	time.Sleep(after)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var taken []submission
-	if m.Env.PassedOver = []string{"a"}; !crowded {
-		taken, m.queue, m.Env.PassedOver = m.queue, nil, nil
-	}
 	var batches [][]byte
+	if m.Env.Steps = roomySteps; crowded {
+		m.Env.Steps = crowdedSteps
+		batches = append(batches, m.Sign("gateway", slices.Repeat([]txn.Op{filler}, crowdedSteps*3/4)...))
+	} else {
+		taken, m.queue = m.queue, nil
+	}
 	for _, s := range taken {
 		batches = append(batches, m.Sign("gateway", s.ops...))
 	}
@@ -73,12 +84,15 @@ func (m *modelLedger) step(after time.Duration, crowded bool) brokertest.Block {
 type modelGateway struct {
 	Gateway
 	*modelLedger
-	life context.Context
+	life   context.Context
+	server *Server
 }
 
 func (m *modelLedger) newServer(life context.Context) *Server {
-	limits := submit.LimitsFor(m.Env.Steps, m.Env.Bytes, m.Env.Interval, 0)
-	return New(modelGateway{modelLedger: m, life: life}, m.Name, limits, m.feed, slog.New(slog.DiscardHandler))
+	limits := submit.LimitsFor(roomySteps, m.Env.Bytes, m.Env.Interval, 0)
+	srv := New(nil, m.Name, limits, m.feed, slog.New(slog.DiscardHandler))
+	srv.gateway = modelGateway{modelLedger: m, life: life, server: srv}
+	return srv
 }
 
 func (modelGateway) Revoked(context.Context) error { return nil }
@@ -98,6 +112,7 @@ func (g modelGateway) Blocks(ctx context.Context, from uint64, visit func(*ledge
 	for ; ; from++ {
 		block, err := g.feed.Await(ctx, from)
 		if err == nil {
+			g.server.NoteSigns(block)
 			err = visit(block)
 		}
 		if err != nil {
@@ -119,6 +134,9 @@ func (g modelGateway) Held(
 func (g modelGateway) Inbox(
 	_ context.Context, _ uint64, req *ledgerv1.InboxRequest,
 ) (*ledgerv1.InboxResponse, *ferryv1.Failure) {
+	if g.beforeRead != nil {
+		g.beforeRead()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	view := g.View()
@@ -154,6 +172,10 @@ func (g modelGateway) Inbox(
 func (g modelGateway) Submit(_ context.Context, entries []submit.Entry) (int, func() []submit.Reply) {
 	s := submission{replies: make(chan []submit.Reply, 1)}
 	for _, e := range entries {
+		if g.refuses != nil && g.refuses(&e.Op) != nil {
+			refusals := slices.Repeat([]submit.Reply{{Failure: g.refuses(&e.Op)}}, len(entries))
+			return len(entries), func() []submit.Reply { return refusals }
+		}
 		s.ops = append(s.ops, e.Op)
 	}
 	g.mu.Lock()

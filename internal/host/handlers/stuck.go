@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,13 +85,14 @@ func (h *Watcher) eraseNote() {
 // vet stops a run that must not begin. It reports whether the run is a suspect's in a block that cannot be refused.
 // That one is to hang in place of ending the process again, so the node stays up to name it and to take the order.
 func (h *Watcher) vet(run *broker.Run) (park bool) {
-	if len(h.suspects) > 0 {
-		h.acquit(func(suspect broker.Suspect) bool { return suspect.Differs && suspect.Call == run.Call() })
-	}
 	if !h.optional() {
 		return false
 	}
-	suspected := names(h.suspects, run.Call())
+	at := slices.IndexFunc(h.suspects, func(suspect broker.Suspect) bool { return suspect.Call == run.Call() })
+	suspected := at >= 0 && !h.suspects[at].Differs
+	if at >= 0 && !suspected {
+		h.retried = append(h.retried, retry{h.attempt, run.Call()})
+	}
 	if h.attempt.Refusable && (suspected || h.orders.against(run.Call(), run.Height)) {
 		panic(kv.Failure{Err: ErrOrdered})
 	}

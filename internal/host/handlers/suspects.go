@@ -66,8 +66,8 @@ func (h *Watcher) logQuarantine(suspect broker.Suspect) {
 	h.logger.Error(why+", so the node quarantines its pair", "handler", suspect.String())
 }
 
-// Blame makes a suspect of a run that did something else on over a third of the validators. It does no harm to run it
-// again, so the node still tries a block that reaches it, and then judges it afresh.
+// Blame makes a suspect of a run that did something else on another validator. It does no harm to run it
+// again, so the node still tries a block that reaches it.
 func (h *Watcher) Blame(run broker.Suspect) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -75,6 +75,21 @@ func (h *Watcher) Blame(run broker.Suspect) {
 		h.suspect(run)
 		h.logQuarantine(run)
 	}
+}
+
+type retry struct {
+	attempt *Attempt
+	call    skip.Call
+}
+
+// acquitRetried follows a decided block, and forgets the blamed suspects that it has run.
+func (h *Watcher) acquitRetried() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, r := range h.retried {
+		h.acquit(func(suspect broker.Suspect) bool { return suspect.Call == r.call && r.attempt.Needed.Load() })
+	}
+	h.retried = nil
 }
 
 // write need not sync, since suspects are to outlast only the process.

@@ -59,6 +59,8 @@ type Watcher struct {
 	attempt *Attempt
 	// suspects have the heights at which they hung, and reprieved are those that this process's start released.
 	suspects, reprieved []broker.Suspect
+	// retried has the blamed suspects that undecided blocks have run since the last decided one.
+	retried []retry
 	// parked says that the run in hand is a suspect's, and was never begun.
 	parked bool
 	// noted says that a file names the run in hand, as it does every run until waryUntil.

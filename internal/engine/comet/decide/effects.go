@@ -88,6 +88,6 @@ type (
 	Need struct{}
 	// Trace has the ballot's later trials sum each run apart. A Result is an effect too, and goes to every peer.
 	Trace struct{}
-	// Blame makes a suspect of the trial's run at this place in its Result.
-	Blame struct{ Run int }
+	// Blame names the places in the trial's Result of the runs that did something else on another validator.
+	Blame struct{ Runs []int }
 )

@@ -9,36 +9,47 @@ import (
 
 // A block that validators run differently can be decided and yet never attested. So each tells the others a checksum
 // of what its contracts did in a trial, and prevotes for the block only if its proposer or a quorum has the same.
-// Once two differ, later trials at that height sum each run apart. A run that differs from over a third's is then a
-// suspect, so no liar can make one. See journal/comparing-results.md.
+// Once two differ, later trials at that height sum each run apart. If over a third then have another result, which no
+// liar can bring about, the runs that differ are blamed. See journal/comparing-results.md.
 
 // Result is what a node's contracts did in a block. The zero value is none, as for a block that ran no contract.
 type Result struct {
 	Manifest Hash
 	Sum      uint32
 	// Runs has the checksum of each run, if the trial was traced.
-	Runs []uint32
+	Runs []RunSum
 }
+
+// RunSum has checksums of a run's name, and of what it did.
+type RunSum struct{ Name, Did uint16 }
 
 // comparison is how far a ballot has got with the result of its latest trial.
 type comparison struct {
 	told   *Result
 	toldAt time.Time
-	// blamed says that a run of it has been named, and traced that the ballot's later trials are.
-	blamed, traced bool
+	// blamedFor is how many validators differed when its runs were last blamed.
+	blamedFor int
+	// traced says that the ballot's later trials are.
+	traced bool
 }
 
 // HearResult takes the result of a peer's latest trial.
 func (n *Node) HearResult(from int, r Result) { n.peers[from].result = r }
 
+func (p *peer) has(r *Result) bool { return p.result.Manifest == r.Manifest && p.result.Sum == r.Sum }
+
+func (p *peer) contradicts(r *Result) bool {
+	return p.result.Manifest == r.Manifest && p.result.Sum != r.Sum
+}
+
 // agreeing counts the other validators that have this result.
 func (n *Node) agreeing(r *Result) int {
-	return n.count(func(p *peer) bool { return p.result.Manifest == r.Manifest && p.result.Sum == r.Sum })
+	return n.count(func(p *peer) bool { return p.has(r) })
 }
 
 // differing counts those that have another for its block.
 func (n *Node) differing(r *Result) int {
-	return n.count(func(p *peer) bool { return p.result.Manifest == r.Manifest && p.result.Sum != r.Sum })
+	return n.count(func(p *peer) bool { return p.contradicts(r) })
 }
 
 // compareResults tells the trial's result, and looks for the run that is to blame if others differ.
@@ -48,7 +59,7 @@ func (n *Node) compareResults() {
 		return
 	}
 	if b.told != own {
-		b.told, b.toldAt, b.blamed = own, n.facts.Now, false
+		b.told, b.toldAt, b.blamedFor = own, n.facts.Now, 0
 		n.do(*own)
 	}
 	differing := n.differing(own)
@@ -56,17 +67,21 @@ func (n *Node) compareResults() {
 		b.traced = true
 		n.do(Trace{})
 	}
-	if b.blamed || !quorum.OverAThird(differing, len(n.turns)) {
+	if differing <= b.blamedFor || !quorum.OverAThird(differing, len(n.turns)) {
 		return
 	}
-	for place, sum := range own.Runs {
-		others := n.count(func(p *peer) bool {
-			return p.result.Manifest == own.Manifest && place < len(p.result.Runs) && p.result.Runs[place] != sum
-		})
-		if b.blamed = quorum.OverAThird(others, len(n.turns)); b.blamed {
-			n.do(Blame{place})
-			return
+	var blame Blame
+	for place, run := range own.Runs {
+		if slices.ContainsFunc(n.peers, func(p *peer) bool {
+			theirs := p.result.Runs
+			return p.turn != noTurn && p.result.Manifest == own.Manifest && place < len(theirs) &&
+				theirs[place].Name == run.Name && theirs[place].Did != run.Did
+		}) {
+			blame.Runs = append(blame.Runs, place)
 		}
+	}
+	if b.blamedFor = differing; blame.Runs != nil {
+		n.do(blame)
 	}
 }
 
@@ -79,7 +94,7 @@ func (n *Node) mayBackResult(round int32) (may, known bool) {
 	}
 	agreesWithProposer := slices.ContainsFunc(n.peers, func(p *peer) bool {
 		isProposer := p.turn != noTurn && n.turns[p.turn] == proposer
-		return isProposer && (!p.Compares || p.result.Manifest == own.Manifest && p.result.Sum == own.Sum)
+		return isProposer && (!p.Compares || p.has(own))
 	})
 	if agreesWithProposer || quorum.OverTwoThirds(n.selves()+n.agreeing(own), len(n.turns)) {
 		return true, true
@@ -92,10 +107,11 @@ func (n *Node) mayBackResult(round int32) (may, known bool) {
 	return differing == 0, known
 }
 
-// IsOutvoted reports whether a quorum has told of one other result for a block than this.
-func (n *Node) IsOutvoted(own Result) bool {
-	return slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return p.result.Manifest == own.Manifest && p.result.Sum != own.Sum &&
-			quorum.OverTwoThirds(n.agreeing(&p.result), len(n.turns))
+// JudgeResult reports whether a quorum is known to share this node's result of a block, or to have one other.
+// Validators that tell of none count as sharing it.
+func (n *Node) JudgeResult(own Result) (shared, outvoted bool) {
+	sharing := n.count(func(p *peer) bool { return p.heard && !p.Compares || p.has(&own) })
+	return quorum.OverTwoThirds(n.selves()+sharing, len(n.turns)), slices.ContainsFunc(n.peers, func(p *peer) bool {
+		return p.contradicts(&own) && quorum.OverTwoThirds(n.agreeing(&p.result), len(n.turns))
 	})
 }
