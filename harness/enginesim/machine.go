@@ -148,6 +148,9 @@ func (m *machine) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte("a quorum's contracts did something else")) {
 		m.world.count("an outvoted node")
 	}
+	if bytes.Contains(line, []byte("no quorum has told of one result")) && fickleServices() == nil {
+		m.world.check(fmt.Errorf("%s has waited in vain for the results of a sound contract", m.name))
+	}
 	if bytes.Contains(line, []byte("two conflicting votes")) {
 		m.world.hearAccusation(string(line))
 	}

@@ -66,6 +66,9 @@ func (w *world) run() {
 	if told := lies(os.Getenv("LIES")); told != honest {
 		w.shape.lies, w.shape.validators = told, max(w.shape.validators, 4)
 	}
+	if fickleServices() != nil {
+		w.shape.validators = max(w.shape.validators, 2) // One alone agrees with itself.
+	}
 	w.say("%+v", w.shape)
 	w.found()
 	for _, m := range w.machines {

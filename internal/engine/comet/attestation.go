@@ -133,13 +133,19 @@ func (n *node) sendOwn(block *unattested) {
 	}
 }
 
+// readSignature checks only a message's form.
+func readSignature(height uint64, message []byte) (position int, header quorum.Header, signature []byte, err error) {
+	r := codec.NewReader(message)
+	position = int(r.UpTo(math.MaxInt32))
+	header = quorum.Header{Height: height, TimeMs: r.Int(), Commitment: r.Hash()}
+	signature = r.Take(ed25519.SignatureSize)
+	return position, header, signature, r.Done()
+}
+
 // takeSignature ignores one that is not valid.
 func (u *unattested) takeSignature(message []byte) (agrees bool) {
-	r := codec.NewReader(message)
-	position := int(r.UpTo(math.MaxInt32))
-	header := quorum.Header{Height: u.header.Height, TimeMs: r.Int(), Commitment: r.Hash()}
-	signature := r.Take(ed25519.SignatureSize)
-	if wanted := r.Done() == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted ||
+	position, header, signature, invalid := readSignature(u.header.Height, message)
+	if wanted := invalid == nil && u.attestation == nil && u.agreeing[position] == nil; !wanted ||
 		!header.Signed(u.root, position, signature) {
 		return false
 	}

@@ -6,23 +6,14 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-const (
-	// mostTraced runs' checksums fit a message.
-	mostTraced = 1 << 16
-	// mostOutvoted is how many blocks in a row a node copies for having run them differently from a quorum. A contract
-	// that is not deterministic would sometimes agree, so the node most likely has another program, and then exits.
-	mostOutvoted = 8
-	// resultsWithin is how long a decided block waits to hear a quorum's result. Its signatures then have the last word.
-	resultsWithin = 10 * time.Second
-)
+// mostTraced runs' checksums fit a message.
+const mostTraced = 1 << 16
 
 // resultOf returns nil for a block that ran no contract.
 func resultOf(manifest hash, account *broker.Account) *decide.Result {
@@ -81,32 +72,4 @@ func (n *node) tellResult(r decide.Result) {
 		n.told = told
 		n.broadcast(resultMessage, told.height, told.encoded)
 	}
-}
-
-// mayKeep reports whether the node is to sign and store its own result of the decided block. It waits until it knows
-// whether a quorum shares that, and has the block copied if a quorum has another.
-func (n *node) mayKeep(ran *ranBlock) bool {
-	b, own := n.ballot, resultOf(ran.content.id, ran.account)
-	if own == nil {
-		return true
-	}
-	shared, outvoted := n.core.JudgeResult(*own)
-	if !shared && b.seemsAttested(ran.content) {
-		shared = b.attested.Commitment == event.CommitmentOf(ran.record)
-		outvoted = !shared
-	}
-	switch {
-	case shared:
-		n.outvoted = 0
-		return true
-	case !outvoted:
-		return time.Since(ran.since) >= resultsWithin
-	case n.outvoted == mostOutvoted:
-		return true
-	}
-	n.outvoted++
-	n.cfg.Logger.Warn("a quorum's contracts did something else in this block than this node's: one is not "+
-		"deterministic, or this node has another program", "height", b.height)
-	n.core.CannotRun()
-	return false
 }

@@ -107,11 +107,35 @@ func (n *Node) mayBackResult(round int32) (may, known bool) {
 	return differing == 0, known
 }
 
-// JudgeResult reports whether a quorum is known to share this node's result of a block, or to have one other.
-// Validators that tell of none count as sharing it.
-func (n *Node) JudgeResult(own Result) (shared, outvoted bool) {
-	sharing := n.count(func(p *peer) bool { return p.heard && !p.Compares || p.has(&own) })
-	return quorum.OverTwoThirds(n.selves()+sharing, len(n.turns)), slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return p.contradicts(&own) && quorum.OverTwoThirds(n.agreeing(&p.result), len(n.turns))
-	})
+// Support is how a node's result of a block stands among those that the other validators have told of.
+type Support uint8
+
+// The kinds of support.
+const (
+	Unsettled Support = iota
+	// Shared is by a quorum. Validators that tell of no results count toward it.
+	Shared
+	// Outnumbered says that more have one other result, or as many a lower one.
+	Outnumbered
+	// Outvoted says that a quorum has.
+	Outvoted
+)
+
+// JudgeResult takes this node's result of a block.
+func (n *Node) JudgeResult(own Result) (support Support) {
+	sharing := n.selves() + n.count(func(p *peer) bool { return p.heard && !p.Compares || p.has(&own) })
+	if quorum.OverTwoThirds(sharing, len(n.turns)) {
+		return Shared
+	}
+	for _, p := range n.peers {
+		if !p.contradicts(&own) {
+			continue
+		}
+		if others := n.agreeing(&p.result); quorum.OverTwoThirds(others, len(n.turns)) {
+			return Outvoted
+		} else if others > sharing || others == sharing && p.result.Sum < own.Sum {
+			support = Outnumbered
+		}
+	}
+	return support
 }

@@ -96,6 +96,15 @@ func (w words) offer() Offer {
 	}
 }
 
+// result has a sum, and if it is traced three runs, of which the second did that.
+func (w words) result(manifest Hash) Result {
+	r := Result{Manifest: manifest, Sum: uint32(w.named("sum"))}
+	if w.has("traced") {
+		r.Runs = []RunSum{{1, 0}, {2, uint16(r.Sum)}, {3, 0}}
+	}
+	return r
+}
+
 func (s *script) play(line string) string {
 	at, events, _ := strings.Cut(line, " ")
 	s.facts.Now = origin.Add(time.Duration(words{at}.number(0)) * ms)
@@ -146,7 +155,7 @@ func (s *script) tell(w words) {
 		}
 		n.Begin(f.Now, f.Now, next)
 		n.Seat(f.Attested, []Address{"a"}, "a", false)
-	case "hear", "lose", "signed", "prevote":
+	case "hear", "lose", "signed", "prevote", "result":
 		for _, name := range w[1] {
 			s.tellOf(string(name), slices.Delete(slices.Clone(w), 1, 2))
 		}
@@ -177,7 +186,9 @@ func (s *script) tell(w words) {
 	case "trial":
 		f.Trial = Trial{Manifest: Hash{w[1][0]}, Began: f.Now}
 	case "passes":
-		f.Trial.Passed = true
+		if f.Trial.Passed = true; w.named("sum") != 0 {
+			f.Trial.Result = new(w.result(f.Trial.Manifest))
+		}
 	case "overran":
 		n.Overran()
 		f.Trial.Failed = true
@@ -216,6 +227,8 @@ func (s *script) tellOf(name string, w words) {
 		n.Lose(peer)
 	case "signed":
 		n.HearSigned(peer, w.number(1))
+	case "result":
+		n.HearResult(peer, w.result(Hash{w[1][0]}))
 	case "prevote":
 		n.Votes().Add(Vote{
 			Step: Step{n.ballot.Height, w.offer().Round, Prevote}, Validator: Address(name), Block: w.offer().Block,
@@ -223,6 +236,7 @@ func (s *script) tellOf(name string, w words) {
 	case "hear":
 		r := from(name, w.number(1), !w.has("searching"))
 		r.Searching, r.Late = w.has("searching"), w.has("late")
+		r.Compares = !w.has("old")
 		if w.has("spare") {
 			r.Keys = nil
 		}
@@ -253,6 +267,8 @@ func (s *script) word(effect any) string {
 		}
 		s.outlook = text
 		return text
+	case Result:
+		return fmt.Sprint("Result{", e.Sum, "}")
 	case Halt:
 		s.outlook = ""
 	case Store:
