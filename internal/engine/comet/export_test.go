@@ -47,7 +47,8 @@ func (p *Packet) Kind() string {
 		names := strings.Fields("forward received missed again fetch body forward clock lag ping copying following")
 		return names[p.Raw[0]-1]
 	case p.Raw[0] != voteMessage:
-		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo")
+		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo " +
+			"result")
 		return names[p.Raw[0]-1]
 	case p.vote().Type == cmtproto.PrevoteType:
 		return "prevote"

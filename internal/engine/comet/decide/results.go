@@ -12,6 +12,9 @@ import (
 // Once two differ, later trials at that height sum each run apart. If over a third then have another result, which no
 // liar can bring about, the runs that differ are blamed. See journal/comparing-results.md.
 
+// slowerBy is how many times its patience, or its own trial, a node waits for the result of a proposer that answers.
+const slowerBy = 10
+
 // Result is what a node's contracts did in a block. The zero value is none, as for a block that ran no contract.
 type Result struct {
 	Manifest Hash
@@ -86,26 +89,28 @@ func (n *Node) compareResults() {
 }
 
 // mayBackResult reports whether the result of a trial that has passed lets the node prevote for its block in a round,
-// once that is known. After the ledger's patience, a result stands if nobody has contradicted it.
+// once that is known.
 func (n *Node) mayBackResult(round int32) (may, known bool) {
 	b, own, proposer := n.ballot, n.facts.Trial.Result, n.proposer(round)
-	if own == nil || proposer == n.self {
+	proposerIs := func(test func(*peer) bool) bool {
+		return n.count(func(p *peer) bool { return n.turns[p.turn] == proposer && test(p) }) > 0
+	}
+	if own == nil || proposer == n.self || proposerIs(own.isSharedBy) || n.JudgeResult(*own) == Shared {
 		return true, true
 	}
-	agreesWithProposer := slices.ContainsFunc(n.peers, func(p *peer) bool {
-		isProposer := p.turn != noTurn && n.turns[p.turn] == proposer
-		return isProposer && (!p.Compares || p.has(own))
-	})
-	if agreesWithProposer || quorum.OverTwoThirds(n.selves()+n.agreeing(own), len(n.turns)) {
-		return true, true
+	differing, patience := n.differing(own), n.cfg.Patience()
+	if differing == 0 && proposerIs(func(p *peer) bool { return p.connected && !p.silent }) {
+		patience = slowerBy * max(patience, b.toldAt.Sub(n.facts.Trial.Began))
 	}
-	differing := n.differing(own)
-	known = quorum.OverAThird(differing, len(n.turns)) || n.due(b.toldAt.Add(n.cfg.Patience()))
+	known = quorum.OverAThird(differing, len(n.turns)) || n.due(b.toldAt.Add(patience))
 	if known && differing > 0 {
 		b.skipped[proposer] = true // The lost round is not its fault.
 	}
-	return differing == 0, known
+	return false, known
 }
+
+// isSharedBy counts a validator that tells of no results.
+func (r *Result) isSharedBy(p *peer) bool { return p.heard && !p.Compares || p.has(r) }
 
 // Support is how a node's result of a block stands among those that the other validators have told of.
 type Support uint8
@@ -123,7 +128,7 @@ const (
 
 // JudgeResult takes this node's result of a block.
 func (n *Node) JudgeResult(own Result) (support Support) {
-	sharing := n.selves() + n.count(func(p *peer) bool { return p.heard && !p.Compares || p.has(&own) })
+	sharing := n.selves() + n.count(own.isSharedBy)
 	if quorum.OverTwoThirds(sharing, len(n.turns)) {
 		return Shared
 	}
