@@ -297,15 +297,7 @@ func TestNodeThatExecutesDifferentlyStops(t *testing.T) {
 		}}}
 	})
 	c.firstAnswer(3)
-	saved := c.save(0)
-	odd := c.gateway(3)
-	c.until("the odd node stops", func() bool {
-		info, err := odd.Info(c.ctx, &ledgerv1.InfoRequest{})
-		if err == nil && info.GetHeight() >= saved {
-			t.Fatalf("the odd node published block %d", info.GetHeight())
-		}
-		return err != nil && c.ended[3].Load()
-	})
+	c.saveUntilOutvoted(3)
 	if err := c.tryStop(3); err == nil || !strings.Contains(err.Error(), "executed it differently") ||
 		!strings.HasSuffix(err.Error(), "differ in the handlers of service pay") {
 		t.Fatalf("the odd node ended with: %v", err)

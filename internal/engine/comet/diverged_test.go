@@ -1,15 +1,21 @@
 package comet_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -27,6 +33,21 @@ func splitting(t *testing.T, from int, differ *atomic.Bool) *switchboard {
 	s.settle()
 	differ.Store(true)
 	return s
+}
+
+// compareNothing has the nodes decide blocks whatever their results, as they do beside nodes of 0.7.0.
+func (s *switchboard) compareNothing() {
+	s.follow(func(p *comet.Packet) [][]byte {
+		if p.Kind() == "result" {
+			return nil
+		} else if p.Kind() == "report" {
+			p.HideResults()
+		}
+		return [][]byte{p.Raw}
+	})
+	s.stop(s.all()...)
+	s.start(s.all()...)
+	s.settle()
 }
 
 func (c *cluster) submitOddCall() txn.Op {
@@ -51,6 +72,7 @@ func (c *cluster) awaitBlame(node int) {
 
 func TestAValidatorThatIsOutvotedLateExitsAllTheSame(t *testing.T) {
 	s := splitting(t, 3, new(atomic.Bool))
+	s.compareNothing()
 	s.stop(2)
 	call := s.submitOddCall()
 	s.awaitBlame(3)
@@ -67,6 +89,7 @@ func TestAValidatorThatIsOutvotedLateExitsAllTheSame(t *testing.T) {
 func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	var differ atomic.Bool
 	s := splitting(t, 2, &differ)
+	s.compareNothing()
 	call := s.submitOddCall()
 	for _, restarts := range []bool{true, false} {
 		for _, node := range s.all() {
@@ -85,4 +108,70 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	s.start(s.all()...)
 	s.resend(0, call)
 	s.audit(3, s.save(3))
+}
+
+func TestAValidatorThatIsOutvotedCopiesTheBlockAndKeepsItsSeat(t *testing.T) {
+	s := splitting(t, 3, new(atomic.Bool))
+	for range 2 * comet.MostOutvoted {
+		s.resend(0, s.submitOddCall())
+		s.audit(3, s.save(3))
+	}
+	s.stop(0)
+	s.audit(3, s.save(3))
+}
+
+func TestValidatorsThatWouldSplitDecideOtherBlocks(t *testing.T) {
+	s := splitting(t, 2, new(atomic.Bool))
+	odd := s.nextCall()
+	odd.Key, odd.Body, odd.Lane = "odd", []byte("odd"), 1
+	s.sent-- // It is never saved.
+	s.submitAs(s.gatewayKey(), 0, odd)
+	for node := range 4 {
+		s.awaitQuarantine(node)
+	}
+	s.save(0)
+}
+
+func (c *cluster) awaitQuarantine(node int) {
+	c.t.Helper()
+	link := c.gateway(node)
+	c.until("a node names the call", func() bool {
+		routes, _ := link.Routes(c.ctx, &ledgerv1.RoutesRequest{})
+		return strings.HasSuffix(routes.GetStuckHandler(), skip.Differs)
+	})
+}
+
+// A proposer that lies can do the same, and so can a result that a quorum had by chance and cannot make again.
+func TestValidatorsThatSplitInABlockWhichIsDecidedAllTheSameGoOn(t *testing.T) {
+	s := splitting(t, 2, new(atomic.Bool))
+	s.compareNothing()
+	s.submitOddCall()
+	s.awaitBlame(0)
+	_, wrong := s.gateway(0).Info(s.ctx, &ledgerv1.InfoRequest{})
+	openbug.Shows(t, "A contract that is not deterministic can still halt its ledger", wrong)
+}
+
+// saveUntilOutvoted saves calls that a node runs differently from the others, until it exits. It shows only their blocks.
+func (c *cluster) saveUntilOutvoted(node int) {
+	c.t.Helper()
+	odd := c.gateway(node)
+	for !c.ended[node].Load() {
+		saved := c.save(0)
+		var shown *ledgerv1.Block
+		c.until("the odd node has the block, or stops", func() bool {
+			request := &ledgerv1.FollowRequest{
+				From: saved, To: saved, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_PROOF},
+			}
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			defer cancel()
+			_ = odd.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error { // It is asked again.
+				shown = cmp.Or(response.GetBlock(), shown)
+				return nil
+			})
+			return shown != nil || c.ended[node].Load()
+		})
+		if shown != nil && event.CommitmentOf(shown) != event.CommitmentOf(c.blocks(0, saved, saved)[0]) {
+			c.t.Fatalf("the odd node published its own block %d", saved)
+		}
+	}
 }

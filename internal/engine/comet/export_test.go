@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -153,3 +154,11 @@ func (f Forger) DropLimits(p *Packet) bool {
 		return had
 	})
 }
+
+// HideResults makes a report that of a node which tells of no results, as one of 0.7.0 does.
+func (p *Packet) HideResults() {
+	p.setBody(bytes.Replace(p.message().body, []byte(`"compares":true`), []byte(`"compares":false`), 1))
+}
+
+// MostOutvoted is mostOutvoted.
+const MostOutvoted = mostOutvoted

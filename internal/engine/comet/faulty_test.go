@@ -242,7 +242,7 @@ func TestANodeThatExecutedDifferentlyComesBack(t *testing.T) {
 		}}}
 	})
 	s.settle()
-	s.until("the odd node stops", s.ended[3].Load)
+	s.saveUntilOutvoted(3)
 	if err := s.tryStop(3); err == nil {
 		t.Fatal("the odd node ended without an error")
 	}

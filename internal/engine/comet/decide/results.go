@@ -12,8 +12,8 @@ import (
 // Once two differ, later trials at that height sum each run apart. If over a third then have another result, which no
 // liar can bring about, the runs that differ are blamed. See journal/comparing-results.md.
 
-// slowerBy is how many times its patience, or its own trial, a node waits for the result of a proposer that answers.
-const slowerBy = 10
+// slowerBy is how many times the length of its own trial a node waits for the others' results, beside its patience.
+const slowerBy = 3
 
 // Result is what a node's contracts did in a block. The zero value is none, as for a block that ran no contract.
 type Result struct {
@@ -92,16 +92,12 @@ func (n *Node) compareResults() {
 // once that is known.
 func (n *Node) mayBackResult(round int32) (may, known bool) {
 	b, own, proposer := n.ballot, n.facts.Trial.Result, n.proposer(round)
-	proposerIs := func(test func(*peer) bool) bool {
-		return n.count(func(p *peer) bool { return n.turns[p.turn] == proposer && test(p) }) > 0
-	}
-	if own == nil || proposer == n.self || proposerIs(own.isSharedBy) || n.JudgeResult(*own) == Shared {
+	if own == nil || proposer == n.self || n.JudgeResult(*own) == Shared ||
+		n.count(func(p *peer) bool { return n.turns[p.turn] == proposer && own.isSharedBy(p) }) > 0 {
 		return true, true
 	}
-	differing, patience := n.differing(own), n.cfg.Patience()
-	if differing == 0 && proposerIs(func(p *peer) bool { return p.connected && !p.silent }) {
-		patience = slowerBy * max(patience, b.toldAt.Sub(n.facts.Trial.Began))
-	}
+	differing := n.differing(own)
+	patience := n.cfg.Patience()*time.Duration(2+round)/2 + slowerBy*b.toldAt.Sub(n.facts.Trial.Began)
 	known = quorum.OverAThird(differing, len(n.turns)) || n.due(b.toldAt.Add(patience))
 	if known && differing > 0 {
 		b.skipped[proposer] = true // The lost round is not its fault.
