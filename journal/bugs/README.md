@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
@@ -97,6 +98,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
+- [callee-names-its-callers-document](callee-names-its-callers-document.md): Open: a callee can name in its result a document that only its caller has.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-in-line-shut-their-token-out](calls-in-line-shut-their-token-out.md): Calls in line for a dead peer shut their token out.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
@@ -107,6 +109,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [calls-without-long-places-block-others](calls-without-long-places-block-others.md): Calls that were saved without long places blocked others.
+- [cancel-denies-a-call-in-line](cancel-denies-a-call-in-line.md): `Cancel` said `NOT_FOUND` of a call that left its line into the same block.
 - [cancel-ends-an-overdue-call](cancel-ends-an-overdue-call.md): A cancel ran Abandon again for an overdue call.
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
@@ -176,7 +179,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [dead-ledger-takes-all-summonses](dead-ledger-takes-all-summonses.md): One dead peer took every summons.
 - [dead-leg-holds-up-a-sound-pair](dead-leg-holds-up-a-sound-pair.md): A deal with a dead leg held up calls to a sound ledger.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [dead-peer-holds-back-a-batch](dead-peer-holds-back-a-batch.md): A `CallBatch` got no answer for 30 s if one of its calls stood in line.
 - [dead-peers-lines-fill-the-share](dead-peers-lines-fill-the-share.md): The lines for dead peers filled a service's share.
+- [dead-tables-keep-a-disk-at-its-reserve](dead-tables-keep-a-disk-at-its-reserve.md): Replaced records kept an idle node refusing calls for lack of disk.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
 - [deals-count-on-no-route](deals-count-on-no-route.md): Deals counted on no route at their source.
@@ -230,6 +235,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [endorsement-outlives-its-subject](endorsement-outlives-its-subject.md): An endorsement admitted a retired member, or a replaced record key.
 - [erasure-beats-a-call-that-waits-for-room](erasure-beats-a-call-that-waits-for-room.md): An erasure fails a call that waits for room for the same document.
 - [erasure-misses-a-document-with-no-head](erasure-misses-a-document-with-no-head.md): An erasure left the content of a document whose head was lost.
+- [erasure-misses-parts-with-no-record](erasure-misses-parts-with-no-record.md): Open: an erasure misses parts that a backup has with no head and no record.
 - [error-inside-a-200-passes-for-an-empty-listing](error-inside-a-200-passes-for-an-empty-listing.md): An error inside a 200 passed for an empty listing, so a recovery stopped nobody.
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
@@ -273,6 +279,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [folders-name-destroys-a-document](folders-name-destroys-a-document.md): Naming an upload's folder as an ID destroyed its document.
 - [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
+- [forgotten-call-is-never-found](forgotten-call-is-never-found.md): The search for a forgotten call began again at each look-up, and never ended.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
@@ -288,6 +295,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-answers-from-a-block-that-it-has-not-noted](gateway-answers-from-a-block-that-it-has-not-noted.md): A gateway answered from blocks of which it was no witness.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
+- [gateway-hangs-at-its-start](gateway-hangs-at-its-start.md): A gateway whose nodes left during its start waited for them in silence.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gateway-with-a-hung-disk-keeps-its-workers](gateway-with-a-hung-disk-keeps-its-workers.md): A gateway with a hung disk kept its workers.
@@ -365,6 +373,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-call-never-crosses-a-very-slow-link](large-call-never-crosses-a-very-slow-link.md): A large call never crossed a very slow link.
 - [large-certificates-exhaust-node-memory](large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
+- [large-manifest-cannot-be-read](large-manifest-cannot-be-read.md): A span's manifest of over 32 MiB was written, and then counted as damaged.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
@@ -391,6 +400,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
 - [liars-legs-expire-deals-between-honest-ledgers](liars-legs-expire-deals-between-honest-ledgers.md): A liar's legs made deals between honest ledgers expire.
+- [line-hides-the-ledgers-answer](line-hides-the-ledgers-answer.md): A call to a peer that was down and suspended got `BACKPRESSURE` for ever.
 - [lines-with-deals-never-drain](lines-with-deals-never-drain.md): Lines that shared deals never drained.
 - [listing-misses-settled-call](listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-a-deals-other-legs](listing-omits-a-deals-other-legs.md): A source's listing left out a deal's later legs.
@@ -429,6 +439,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
+- [many-hung-members-stop-others-documents](many-hung-members-stop-others-documents.md): Several members that hung still stopped documents between others.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -563,6 +574,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
+- [parts-have-a-fixed-time](parts-have-a-fixed-time.md): A part had a fixed time, and a fixed wait, however well the link to the store was moving.
 - [passed-over-payment-is-spent-again](passed-over-payment-is-spent-again.md): After `ferry.pass_over`, a new call could spend what the failing event had paid.
 - [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
@@ -651,6 +663,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
 - [relay-shuns-the-only-node-in-reach](relay-shuns-the-only-node-in-reach.md): A relay shunned the only node in reach.
 - [relay-talks-peer-back-to-retired-key](relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
+- [relay-that-trickles-a-document-is-kept](relay-that-trickles-a-document-is-kept.md): A relay that trickled a document was never replaced.
+- [relays-are-never-summoned-for-a-document](relays-are-never-summoned-for-a-document.md): Sound relays were never summoned for a document.
 - [relays-shun-sound-adapters](relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
@@ -771,6 +785,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
 - [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
+- [run-with-documents-is-over-4-mib](run-with-documents-is-over-4-mib.md): A run of offers with documents was over 4 MiB.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
 - [same-order-takes-longer-data](same-order-takes-longer-data.md): An order was carried out again on longer data.
@@ -847,6 +862,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload.
 - [slow-callee-is-throttled-without-load](slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-directory-fills-with-parts](slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
+- [slow-disk-never-lets-a-node-start](slow-disk-never-lets-a-node-start.md): A node on a slow disk never started after a burst.
 - [slow-finality-leaves-a-worker-idle](slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-finality-stalls-every-workers-call](slow-finality-stalls-every-workers-call.md): A finality over the stall limit stalled every worker's call.
@@ -888,6 +904,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
+- [store-outage-stalls-slow-votes](store-outage-stalls-slow-votes.md): While the store was down, a worker's slow votes on other pairs all stalled.
 - [store-was-probed-only-once](store-was-probed-only-once.md): A store that stopped heeding conditions was never probed again.
 - [stopped-validators-last-copy-spoils-the-bucket](stopped-validators-last-copy-spoils-the-bucket.md): The last copies of stopped validators passed for a second history.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
@@ -907,6 +924,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
+- [tables-outgrow-the-descriptors](tables-outgrow-the-descriptors.md): A node could not start once its state had more files than it might open.
 - [tests-fail-on-a-busy-machine](tests-fail-on-a-busy-machine.md): Tests failed on a busy machine.
 - [tests-leave-traces-that-slow-every-start](tests-leave-traces-that-slow-every-start.md): Tests left traces that slowed every later start.
 - [tests-pass-without-their-tools](tests-pass-without-their-tools.md): Tests passed in CI by skipping when their tool was missing.
@@ -922,9 +940,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [token-outgrows-the-charts-memory](token-outgrows-the-charts-memory.md): A token within its limits ended a gateway at the chart's memory.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
+- [too-many-services-halt-a-ledger](too-many-services-halt-a-ledger.md): At about 35,500 services, no node took any block.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
+- [transfer-with-no-head-is-barred](transfer-with-no-head-is-barred.md): A transfer whose gateway crashed between its last two writes was barred.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved runs again only after the replay, which is still open.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
