@@ -26,7 +26,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [skipping](skipping.md): getting past a handler that never returns.
 - [one-digest](one-digest.md): where a payload is hashed and copied, and why one digest was not built.
 - [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
-- [resting](resting.md): how the other services go on meanwhile.
+- [resting](resting.md): how the other pairs go on meanwhile.
+- [comparing-results](comparing-results.md): how validators find a contract that is not deterministic before they decide its block.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
 - [signatures](signatures.md): checking a header's signatures.

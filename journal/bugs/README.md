@@ -144,6 +144,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-blames-the-wrong-step](console-blames-the-wrong-step.md): The console blamed a worker for an outage.
 - [console-freezes-on-a-quiet-route](console-freezes-on-a-quiet-route.md): The console froze on a quiet route.
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
+- [contract-that-is-not-deterministic-halts-its-ledger](contract-that-is-not-deterministic-halts-its-ledger.md): One call to a contract that was not deterministic halted its ledger.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
 - [copy-of-the-state-begins-again](copy-of-the-state-begins-again.md): A copy of the state began again after each power cut.
