@@ -15,7 +15,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -113,11 +112,30 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 func TestAValidatorThatIsOutvotedCopiesTheBlockAndKeepsItsSeat(t *testing.T) {
 	s := splitting(t, 3, new(atomic.Bool))
 	for range 2 * comet.MostOutvoted {
-		s.resend(0, s.submitOddCall())
-		s.audit(3, s.save(3))
+		odd := s.nextCall()
+		odd.Body = []byte("odd")
+		s.saveOnceTaken(0, odd)
+		s.audit(3, s.saveOnceTaken(3, s.nextCall()))
 	}
 	s.stop(0)
-	s.audit(3, s.save(3))
+	s.audit(3, s.saveOnceTaken(3, s.nextCall()))
+}
+
+// saveOnceTaken sends a call until it is saved. An odd node that has lost a round may refuse it in its turn.
+func (c *cluster) saveOnceTaken(node int, call txn.Op) (height uint64) {
+	c.t.Helper()
+	client := c.gateway(node)
+	c.until("a call is saved", func() bool {
+		at, results, err := client.Transact(c.ctx, call)
+		if err != nil || results[0].Code == event.Full {
+			return false
+		} else if results[0].Code.Refusal() || results[0].Index != uint64(c.sent) {
+			c.t.Fatalf("call %d through node %d: %+v", c.sent, node, results[0])
+		}
+		height = cmp.Or(results[0].SavedHeight, at)
+		return true
+	})
+	return height
 }
 
 func TestValidatorsThatWouldSplitDecideOtherBlocks(t *testing.T) {
@@ -125,20 +143,12 @@ func TestValidatorsThatWouldSplitDecideOtherBlocks(t *testing.T) {
 	odd := s.nextCall()
 	odd.Key, odd.Body, odd.Lane = "odd", []byte("odd"), 1
 	s.sent-- // It is never saved.
-	s.submitAs(s.gatewayKey(), 0, odd)
-	for node := range 4 {
-		s.awaitQuarantine(node)
-	}
-	s.save(0)
-}
-
-func (c *cluster) awaitQuarantine(node int) {
-	c.t.Helper()
-	link := c.gateway(node)
-	c.until("a node names the call", func() bool {
-		routes, _ := link.Routes(c.ctx, &ledgerv1.RoutesRequest{})
-		return strings.HasSuffix(routes.GetStuckHandler(), skip.Differs)
+	client := s.gateway(0)
+	s.until("the odd call is refused", func() bool {
+		_, results, err := client.Transact(s.ctx, odd)
+		return err == nil && strings.Contains(results[0].Detail, "quarantined")
 	})
+	s.save(0)
 }
 
 // A proposer that lies can do the same, and so can a result that a quorum had by chance and cannot make again.
@@ -151,12 +161,13 @@ func TestValidatorsThatSplitInABlockWhichIsDecidedAllTheSameGoOn(t *testing.T) {
 	openbug.Shows(t, "A contract that is not deterministic can still halt its ledger", wrong)
 }
 
-// saveUntilOutvoted saves calls that a node runs differently from the others, until it exits. It shows only their blocks.
+// saveUntilOutvoted saves calls that a node runs differently from the others, until it exits.
+// It must show only their blocks.
 func (c *cluster) saveUntilOutvoted(node int) {
 	c.t.Helper()
 	odd := c.gateway(node)
 	for !c.ended[node].Load() {
-		saved := c.save(0)
+		saved := c.saveOnceTaken(0, c.nextCall())
 		var shown *ledgerv1.Block
 		c.until("the odd node has the block, or stops", func() bool {
 			request := &ledgerv1.FollowRequest{

@@ -241,7 +241,7 @@ func TestANodeThatExecutedDifferentlyComesBack(t *testing.T) {
 			return nil
 		}}}
 	})
-	s.settle()
+	s.firstAnswer(3)
 	s.saveUntilOutvoted(3)
 	if err := s.tryStop(3); err == nil {
 		t.Fatal("the odd node ended without an error")
