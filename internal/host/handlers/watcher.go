@@ -95,7 +95,7 @@ func New(config Config) (*Watcher, error) {
 	}
 	h := &Watcher{
 		share: config.Interval / 2, logger: config.Logger, process: config.Process, latest: config.Latest,
-		timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now()},
+		timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now(), isStarved: isStarved},
 		orders: orders{
 			path: filepath.Join(config.Process.Dir, ordersFile), target: config.Target, latest: config.Latest,
 			logger: config.Logger,
