@@ -16,11 +16,12 @@ import (
 func everyKindOfRun(t *testing.T, history string, rests []broker.Rest) (during, after []skip.Call) {
 	var ledgers []*brokertest.Ledger
 	var act, goOn func()
-	if history == "deals" {
+	switch history {
+	case "deals":
 		f := newDealing(t, brokertest.Terms(), 2)
 		ledgers, goOn = f.all, func() { f.rounds(12, f.all...) }
 		act = func() { f.source.Do(f.deal("ok", "ok"), f.deal("ok", "refuse")) }
-	} else if history == "long calls" {
+	case "long calls":
 		f := deferring(t, brokertest.Terms())
 		ledgers, goOn = []*brokertest.Ledger{f.a, f.b}, func() {
 			for range 3 {
@@ -29,7 +30,7 @@ func everyKindOfRun(t *testing.T, history string, rests []broker.Rest) (during, 
 			}
 		}
 		act = func() { f.a.Do(f.long(1)...); f.b.Do(f.invocation("after 1")) }
-	} else {
+	default:
 		f := newFixture(t, brokertest.Terms())
 		ledgers, goOn = []*brokertest.Ledger{f.a, f.b}, func() { f.roundTrip(); f.roundTrip() }
 		act = func() { f.a.Do(slices.Concat(f.calls(0, "ok", "refuse"), f.calls(1, "ok"))...) }
@@ -38,7 +39,8 @@ func everyKindOfRun(t *testing.T, history string, rests []broker.Rest) (during, 
 	play := func(rests []broker.Rest, steps ...func()) (calls []skip.Call) {
 		for _, l := range ledgers {
 			l.Broker.Watch(seen)
-			l.Env.Rests = slices.DeleteFunc(slices.Clone(rests), func(r broker.Rest) bool { return r.Ledger() != l.Name })
+			isAnothers := func(r broker.Rest) bool { return r.Ledger() != l.Name }
+			l.Env.Rests = slices.DeleteFunc(slices.Clone(rests), isAnothers)
 		}
 		for _, step := range steps {
 			step()

@@ -31,7 +31,8 @@ func (w *world) found() {
 		return netfile.LedgerPlan{ValidatorCount: validators, GatewayCount: 2, Ledger: netfile.Ledger{
 			Name: name, Engine: netfile.Comet, BlockMS: int(w.shape.interval.Milliseconds()), BlockMiB: 2,
 			BlockSteps: w.shape.blockSteps, EmptyBlocks: &emptyBlocks, Rules: w.rules,
-			Services: append(fickleServices(), netfile.Service{Name: "count", Contract: "count", Callers: []string{"*"}}),
+			Services: append(fickleServices(),
+				netfile.Service{Name: "count", Contract: "count", Callers: []string{"*"}}),
 		}}
 	}
 	var err error

@@ -139,7 +139,8 @@ func (n *node) heldSignatures(commitment route.Hash) (alike, otherwise bool) {
 				continue
 			}
 			if _, header, _, err := readSignature(uint64(m.height), m.body); err == nil {
-				alike, otherwise = alike || header.Commitment == commitment, otherwise || header.Commitment != commitment
+				same := header.Commitment == commitment
+				alike, otherwise = alike || same, otherwise || !same
 			}
 		}
 	}

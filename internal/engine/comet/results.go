@@ -44,7 +44,8 @@ func (n *node) takeResult(m message) {
 	}
 	r := decide.Result{Manifest: hash(m.body), Sum: binary.BigEndian.Uint32(m.body[sha256.Size:])}
 	for run := range slices.Chunk(m.body[head:], 4) {
-		r.Runs = append(r.Runs, decide.RunSum{Name: binary.BigEndian.Uint16(run), Did: binary.BigEndian.Uint16(run[2:])})
+		name, did := binary.BigEndian.Uint16(run), binary.BigEndian.Uint16(run[2:])
+		r.Runs = append(r.Runs, decide.RunSum{Name: name, Did: did})
 	}
 	n.core.HearResult(m.peer, r)
 }

@@ -13,8 +13,9 @@ import (
 
 var hungSend = broker.Run{Height: 7, Service: "desk", Handler: "Send", Key: "k"}
 
-// restingAt returns a node that has run the block at a height, and suspects hungSend.
-func restingAt(t *testing.T, admins *registry.Registry, height uint64) *Watcher {
+// restingAtNine returns a node that has run block 9, and suspects hungSend.
+func restingAtNine(t *testing.T, admins *registry.Registry) *Watcher {
+	const height = 9
 	h, err := New(Config{
 		Process: Stuck{Dir: t.TempDir(), Signed: func() uint64 { return height }},
 		Logger:  slog.New(slog.DiscardHandler),
@@ -52,7 +53,7 @@ func TestANodeLearnsFromABlockOnlyAnOrderThatTheBlockWouldObey(t *testing.T) {
 		"it is for another call": {approved(other), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := restingAt(t, admins, 9)
+			h := restingAtNine(t, admins)
 			h.LearnOrders(skip.Encode(test.carried...), 9)
 			_, rests := h.Suspect()
 			if proposes := len(h.Orders(10)) > 0; rests == test.learns || proposes != test.learns {
@@ -67,7 +68,7 @@ func TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach(t *testing.T) {
 	const back = 2 * skip.Reach
 	admin := identity.NewKey()
 	admins := &registry.Registry{Admin: registry.Key(identity.Public(admin))}
-	proposer, absent := restingAt(t, admins, 9), restingAt(t, admins, 9)
+	proposer, absent := restingAtNine(t, admins), restingAtNine(t, admins)
 	if err := proposer.AddOrder(hungSend.Order().Sign(txn.Target{}, admin), admins.Admin, 9); err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +81,7 @@ func TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach(t *testing.T) {
 
 // R23
 func TestARestOutlastsAnyNumberOfBlocksThatItsNodeRuns(t *testing.T) {
-	h := restingAt(t, new(registry.Registry), 9)
+	h := restingAtNine(t, new(registry.Registry))
 	for height := uint64(10); height < 2*skip.Reach; height += 100 {
 		h.Ran(height)
 	}

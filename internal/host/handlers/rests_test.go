@@ -18,7 +18,7 @@ func callFrom(ledger string, lane uint8) skip.Call {
 
 func TestR23ARestWidensFromThePairToThePeerToTheService(t *testing.T) {
 	current := &registry.Registry{Versions: registry.Versions{Rules: broker.RestRules}}
-	h := restingAt(t, current, 9)
+	h := restingAtNine(t, current)
 	h.suspects = nil
 	for _, step := range []struct {
 		hung               skip.Call

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// A suspect is a call whose handler has hung in an undecided block, has ended the process, or is blamed. Its pair rests:
+// A suspect is a call whose handler has hung in an undecided block, has ended the process or is blamed. Its pair rests:
 // this node proposes no run there, and votes against a block that reaches the call. So the other pairs go on, and
 // no verdict changes. No rest ends on a timer, which would bring the halt back. See journal/resting.md.
 
