@@ -54,7 +54,7 @@ func (n *node) perform(effect any) error {
 	case decide.Report:
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
-		e.InDoubt, e.Lifted = n.disk.hindsight.IsInDoubt(), n.chain.lifted
+		e.InDoubt, e.Lifted, e.Compares = n.disk.hindsight.IsInDoubt(), n.chain.lifted, true
 		if e.Edition = n.offSite.edition; len(e.Unheard) > 0 {
 			e.UnheardSinceMs = n.doubt.sinceMs
 		}
@@ -108,6 +108,12 @@ func (n *node) perform(effect any) error {
 		b.judgeTrial(e.Tolerated)
 	case decide.Need:
 		b.watched.Needed.Store(true)
+	case decide.Result:
+		n.tellResult(e)
+	case decide.Trace:
+		b.traced.Store(true)
+	case decide.Blame:
+		b.blameRuns(e.Runs)
 	default:
 		panic(fmt.Sprintf("comet: an effect of type %T", effect))
 	}

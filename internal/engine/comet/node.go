@@ -96,6 +96,9 @@ type node struct {
 	stopSearch, stopCopying, stopBackfill func()
 	// stopRefill is nil unless the node may yet turn to the archive for its data.
 	stopRefill func()
+	// outvoted counts the last blocks with contracts that a quorum has run differently.
+	outvoted int
+	told     toldResult
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,7 +88,11 @@ func (h *Watcher) vet(run *broker.Run) (park bool) {
 	if !h.optional() {
 		return false
 	}
-	suspected := names(h.suspects, run.Call())
+	at := slices.IndexFunc(h.suspects, func(suspect broker.Suspect) bool { return suspect.Call == run.Call() })
+	suspected := at >= 0 && !h.suspects[at].Differs
+	if at >= 0 && !suspected {
+		h.retried = append(h.retried, retry{h.attempt, run.Call()})
+	}
 	if h.attempt.Refusable && (suspected || h.orders.against(run.Call(), run.Height)) {
 		panic(kv.Failure{Err: ErrOrdered})
 	}
