@@ -241,8 +241,8 @@ func TestANodeThatExecutedDifferentlyComesBack(t *testing.T) {
 			return nil
 		}}}
 	})
-	s.settle()
-	s.until("the odd node stops", s.ended[3].Load)
+	s.firstAnswer(3)
+	s.saveUntilOutvoted(3)
 	if err := s.tryStop(3); err == nil {
 		t.Fatal("the odd node ended without an error")
 	}

@@ -16,7 +16,8 @@ func watched(t *testing.T) (h *Watcher, run func(service string, handler func())
 		t.Skip("only Linux tells a thread's CPU time")
 	}
 	h = &Watcher{
-		share: 10 * time.Millisecond, timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now()},
+		share: 10 * time.Millisecond, timings: map[broker.Work]*timing{},
+		watch:  stopwatch{origin: time.Now(), isStarved: isStarved},
 		logger: slog.New(slog.DiscardHandler), process: Stuck{Tell: func(string) {}},
 		latest: func() (*registry.Registry, uint64) { return timedServices, 0 },
 	}

@@ -1,5 +1,5 @@
 // Package handlers watches contracts' handlers as they run in blocks. It times them, limits the slow ones, rests the
-// service of one that hangs or ends the process, and keeps the admins' orders to skip such a call.
+// pair of one that hangs or ends the process, and keeps the admins' orders to skip such a call.
 package handlers
 
 import (
@@ -59,11 +59,16 @@ type Watcher struct {
 	attempt *Attempt
 	// suspects have the heights at which they hung, and reprieved are those that this process's start released.
 	suspects, reprieved []broker.Suspect
+	// retried has the blamed suspects that undecided blocks have run since the last decided one.
+	retried []retry
 	// parked says that the run in hand is a suspect's, and was never begun.
 	parked bool
 	// noted says that a file names the run in hand, as it does every run until waryUntil.
 	noted     bool
 	waryUntil time.Duration
+
+	// lastRun is the last block that the node has run or signed, or zero.
+	lastRun atomic.Uint64
 
 	// helping counts the goroutines that run Decode handlers ahead of their turn.
 	helping atomic.Int32
@@ -90,7 +95,7 @@ func New(config Config) (*Watcher, error) {
 	}
 	h := &Watcher{
 		share: config.Interval / 2, logger: config.Logger, process: config.Process, latest: config.Latest,
-		timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now()},
+		timings: map[broker.Work]*timing{}, watch: stopwatch{origin: time.Now(), isStarved: isStarved},
 		orders: orders{
 			path: filepath.Join(config.Process.Dir, ordersFile), target: config.Target, latest: config.Latest,
 			logger: config.Logger,
@@ -98,6 +103,9 @@ func New(config Config) (*Watcher, error) {
 	}
 	if config.Process.Dir == "" {
 		return h, nil
+	}
+	if config.Process.Signed != nil {
+		h.lastRun.Store(config.Process.Signed())
 	}
 	h.recallSuspects()
 	return h, h.orders.load(config.Process.Signed)

@@ -59,7 +59,8 @@ type Facts struct {
 	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.
 	Chore  bool
 	Wanted int64
-	// Decided says that the ballot has its decision, and Asking that it awaits other ledgers' word on its calls.
+	// Decided says that the ballot has its decision, and Asking that it awaits other ledgers' word on its calls, or
+	// other validators' on its result.
 	Decided, Asking bool
 	Trial           Trial
 }
@@ -195,6 +196,7 @@ func (n *Node) follow() {
 		n.do(Copy{})
 		return
 	}
+	n.compareResults()
 	switch {
 	case f.Decided || f.Unlifted != "":
 	case !b.opened.IsZero():
