@@ -22,8 +22,8 @@ const (
 	// maxFetches bounds those in progress, and peerFetches those from one peer. Each brings rangeParts at most, and
 	// then waits behind the others, so a large document holds up no small one for long.
 	maxFetches, peerFetches, rangeParts = 48, 6, 32
-	// A range has as many parts as come in rangeTime, and is cut after longestRange. So a path that trickles keeps a
-	// document no longer than that.
+	// A range has as many parts as come and are stored in rangeTime, and is cut after longestRange. So a path that
+	// trickles keeps a document no longer than that, and a slow store keeps no path.
 	rangeTime, longestRange = 4 * time.Second, 6 * time.Second
 	// A path has between these bounds to bring a piece.
 	leastPatience, mostPatience = time.Second, time.Minute
@@ -133,6 +133,7 @@ func (f *fetch) ask(ctx context.Context, request *carriagev1.FetchRequest, patie
 	late, since := time.AfterFunc(given, func() { stop(errLate) }), time.Now()
 	defer late.Stop()
 	var slowest, waited time.Duration
+	began := since
 	err := f.links.Fetch(coming, nodes[request.Choice%uint32(len(nodes))], request, func(sealed []byte) error {
 		late.Stop()
 		took := time.Since(since)
@@ -140,7 +141,7 @@ func (f *fetch) ask(ctx context.Context, request *carriagev1.FetchRequest, patie
 			return err
 		}
 		got, slowest, waited = got+1, max(slowest, took), waited+took
-		if waited > longestRange && got < int(request.Count) {
+		if time.Since(began) > longestRange && got < int(request.Count) {
 			return errCrawling
 		}
 		since = time.Now()
@@ -150,16 +151,21 @@ func (f *fetch) ask(ctx context.Context, request *carriagev1.FetchRequest, patie
 	switch {
 	case err == nil || errors.Is(err, errCrawling):
 		err = nil
-		if patience.sufficed(given, slowest); !carriage.IsProbe(request) {
-			f.span.Store(min(max(int64(got)*int64(rangeTime)/max(int64(waited), 1), 1), rangeParts))
-		}
+		patience.sufficed(given, slowest)
 	case errors.Is(context.Cause(coming), errLate):
 		err = errLate
 		patience.ranOut(given)
 	}
 	f.failing.Store(err != nil)
-	if err = cmp.Or(storing.Wait(), err); err != nil || carriage.IsSlow(got, waited) {
+	unstored := storing.Wait()
+	if err != nil || unstored != nil || carriage.IsSlow(got, waited) {
 		f.choice.CompareAndSwap(request.Choice, request.Choice+1)
 	}
-	return got, err
+	if hasParts := got > 1 || got == 1 && request.First != document.ManifestPiece; !hasParts || unstored != nil {
+		return got, cmp.Or(unstored, err)
+	}
+	// A range that broke off has still got further. So few parts as are stored at once keep no path waiting.
+	fitting := func(took time.Duration) int64 { return int64(got) * int64(rangeTime) / max(int64(took), 1) }
+	f.span.Store(min(max(fitting(waited), 1), max(fitting(time.Since(began)), partsAtOnce), rangeParts))
+	return got, nil
 }
