@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/host/switchboard"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/relay/decide"
@@ -23,7 +21,6 @@ import (
 	"tidewater.example/ferry/internal/transport/carriage"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/document"
 )
 
 // startAmongRelays has six relays, and starts those that port or customs will put on duty.
@@ -163,50 +160,3 @@ func TestManyMembersThatHangHoldUpNoOthersDocuments(t *testing.T) {
 	}
 }
 
-func TestAMemberThatStopsReadingHoldsUpNoneOfItsSendersOtherDocuments(t *testing.T) {
-	t.Parallel()
-	w := start(t, nil, testnet.Ledger("bank"))
-	w.Stop("customs.gateway0", "customs.gateway1")
-	_, err := w.port.Send(w.Ctx, client.Call{
-		From: "echo", To: "customs/echo", Attachments: w.upload(w.port, random(carriage.MostPieces*mib)),
-		Timeout: time.Hour,
-	})
-	w.Must(err)
-	key, err := identity.LoadKey(w.Layout.ProcessKey("customs.gateway0"))
-	w.Must(err)
-	nodes := ledger.NodesOf(w.Network.Ledger("customs"))
-	customs, err := ledger.Dial(ledger.Config{Name: "customs", Nodes: nodes, Key: key})
-	w.Must(err)
-	defer customs.Close()
-	var want *ledgerv1.Transfer
-	w.Until("customs wants the document", func() bool {
-		res, _ := customs.Documents(w.Ctx, &ledgerv1.DocumentsRequest{WantsFrom: 1})
-		if len(res.GetWants()) > 0 {
-			want = res.Wants[0]
-		}
-		return want != nil
-	})
-	ticket, links := document.Secret(want.Secret).Ticket(document.ID(want.Id)), carriage.NewLinks(key)
-	defer links.Close()
-	ctx, stop := context.WithCancel(w.Ctx)
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	defer stop()
-	var begun atomic.Int64
-	fetch := &carriagev1.FetchRequest{Lender: "port", Ticket: ticket[:], Count: carriage.MostPieces}
-	for range switchboard.RelayErrands {
-		fetching.Go(func() {
-			for wake.Sleep(ctx, 10*time.Millisecond) {
-				_ = links.Fetch(ctx, nodes[0], fetch, func([]byte) error {
-					begun.Add(1)
-					<-ctx.Done()
-					return ctx.Err()
-				})
-			}
-		})
-	}
-	w.Until("customs has all the places", func() bool { return begun.Load() >= switchboard.RelayErrands })
-	w.expectEnd(client.Call{
-		From: "echo", To: "bank/echo", Attachments: w.upload(w.port, random(10)), Timeout: 45 * time.Second,
-	}, 0, "")
-}

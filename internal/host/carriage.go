@@ -7,6 +7,7 @@ import (
 
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
 	"tidewater.example/ferry/api/ferry/carriage/v1/carriagev1connect"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host/switchboard"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
@@ -23,7 +24,7 @@ const carriers = Relay | Gateway
 func (h *Host) registerCarriage(server *connect.Server) {
 	unguarded := connect.NewServer()
 	carriagev1connect.RegisterCarriageServiceHandler(unguarded,
-		carriageService{h, &switchboard.Board{Ledger: h.config.Ledger, Summon: h.summonFor}})
+		carriageService{h, &switchboard.Board{Ledger: h.config.Ledger, Summon: h.summonFor, LentTo: h.lentTo}})
 	rpcserver.Guard(server, unguarded, func(ctx context.Context, _ string, serve func() error) error {
 		if err := h.Authorize(ctx, carriers); err != nil {
 			return err
@@ -36,6 +37,17 @@ func (h *Host) summonFor(lender string) {
 	if latest := h.chain.latest.Load(); latest != nil && latest.roles.registry.Peer(lender) != nil {
 		h.feed.roll.Lack(lender)
 	}
+}
+
+func (h *Host) lentTo(ticket []byte) string {
+	p := h.chain.retain()
+	if p == nil {
+		return ""
+	}
+	defer p.Release()
+	defer h.catchUnreadable(new(error))
+	answer, _ := h.config.Broker.View(p.state).Documents(&ledgerv1.DocumentsRequest{Ticket: ticket})
+	return answer.GetLoan().GetPeer()
 }
 
 // as runs a job whose context ends if its caller loses its role.

@@ -50,7 +50,7 @@ func (f *faults) last(p path) time.Time {
 func (b *Board) choose(e *errand, choice uint32) *stand {
 	all := b.free(e)
 	members := slices.DeleteFunc(slices.Clone(all), func(s *stand) bool {
-		return s.Owner != e.lender && s.Owner != b.Ledger
+		return s.Owner != e.peer && s.Owner != b.Ledger
 	})
 	if len(members) > 0 && carriage.Pick("members", choice, 2) == 0 {
 		all = members
@@ -58,7 +58,7 @@ func (b *Board) choose(e *errand, choice uint32) *stand {
 	if len(all) == 0 {
 		return nil
 	}
-	faultOf := func(s *stand) time.Time { return b.faults.last(path{s.Key, e.lender}) }
+	faultOf := func(s *stand) time.Time { return b.faults.last(path{s.Key, e.peer}) }
 	earliest := faultOf(slices.MinFunc(all, func(a, b *stand) int { return faultOf(a).Compare(faultOf(b)) }))
 	all = slices.DeleteFunc(all, func(s *stand) bool { return faultOf(s).After(earliest) })
 	return all[carriage.Pick(b.Ledger, choice, len(all))]

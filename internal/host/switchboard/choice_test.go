@@ -57,6 +57,13 @@ func taking(pace time.Duration) func(string) time.Duration {
 	return func(string) time.Duration { return pace }
 }
 
+func onlyPortAnswers(lender string) time.Duration {
+	if lender == "port" {
+		return time.Millisecond
+	}
+	return time.Hour
+}
+
 func (d *depot) fetch(lender string, pieces uint32) error {
 	ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
 	defer cancel()
@@ -91,12 +98,7 @@ func TestProbesOfLendersThatHangTakeOnlyTheirOwnPlaces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const banks = 40
 		d := newDepot(t)
-		errands := d.relay(func(lender string) time.Duration {
-			if lender == "port" {
-				return time.Millisecond
-			}
-			return time.Hour
-		})
+		errands := d.relay(onlyPortAnswers)
 		for n := range banks * (lenderProbes + 1) {
 			go func() { _ = d.fetch(fmt.Sprint("bank", n%banks), 1) }()
 		}
@@ -104,6 +106,20 @@ func TestProbesOfLendersThatHangTakeOnlyTheirOwnPlaces(t *testing.T) {
 			t.Errorf("the relay has %d probes, want %d", errands.Load(), banks*lenderProbes)
 		}
 		if err := errors.Join(d.fetch("port", 1), d.fetch("port", 4)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOneLenderThatHangsAfterItsProbesLeavesPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t)
+		d.relay(onlyPortAnswers)
+		for range sideErrands {
+			go func() { _ = d.fetch("bank", 4) }()
+		}
+		synctest.Wait()
+		if err := d.fetch("port", 4); err != nil {
 			t.Error(err)
 		}
 	})

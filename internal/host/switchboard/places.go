@@ -20,23 +20,29 @@ func (b *Board) count(counts func(*errand) bool) (n int) {
 	return n
 }
 
+// fits reports whether an errand fits among so many places, which some errands share. One peer's leave a quarter.
+func (b *Board) fits(asked *errand, places int, shares func(*errand) bool) bool {
+	return b.count(func(e *errand) bool { return !e.aside && shares(e) }) < places &&
+		b.count(func(e *errand) bool { return !e.aside && shares(e) && e.peer == asked.peer }) < places-places/4
+}
+
 func (b *Board) hasRoomFor(asked *errand) bool {
 	if asked.aside {
-		return b.count(func(e *errand) bool { return e.aside && e.lender == asked.lender }) < lenderProbes
+		return b.count(func(e *errand) bool { return e.aside && e.peer == asked.peer }) < lenderProbes
 	}
 	who := asked.fetcher
-	if b.count(func(e *errand) bool { return !e.aside && e.fetcher.Gateway == who.Gateway }) >= sideErrands {
+	if !b.fits(asked, sideErrands, func(e *errand) bool { return e.fetcher.Gateway == who.Gateway }) {
 		return false
 	}
-	return who.Gateway || b.count(func(e *errand) bool { return e.fetcher.Key == who.Key }) < RelayErrands &&
-		b.count(func(e *errand) bool { return !e.fetcher.Gateway && e.fetcher.Owner == who.Owner }) < ownerErrands
+	return who.Gateway || b.fits(asked, RelayErrands, func(e *errand) bool { return e.fetcher.Key == who.Key }) &&
+		b.fits(asked, ownerErrands, func(e *errand) bool { return !e.fetcher.Gateway && e.fetcher.Owner == who.Owner })
 }
 
 // free returns those that could be given an errand.
-func (b *Board) free(e *errand) (stands []*stand) {
+func (b *Board) free(asked *errand) (stands []*stand) {
 	for _, s := range b.stands {
-		if s.Gateway != e.fetcher.Gateway && (s.Gateway || e.aside ||
-			b.count(func(other *errand) bool { return !other.aside && other.supplier.Key == s.Key }) < RelayErrands) {
+		if s.Gateway != asked.fetcher.Gateway && (s.Gateway || asked.aside ||
+			b.fits(asked, RelayErrands, func(e *errand) bool { return e.supplier.Key == s.Key })) {
 			stands = append(stands, s)
 		}
 	}

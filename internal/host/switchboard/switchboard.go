@@ -40,6 +40,8 @@ type Board struct {
 	Ledger string
 	// Summon is told of each gateway's fetch that fails or is slow.
 	Summon func(lender string)
+	// LentTo returns the peer that a ticket is for, or "" if that is not known.
+	LentTo func(ticket []byte) string
 
 	mu      sync.Mutex
 	stands  []*stand
@@ -67,7 +69,8 @@ func (s *stand) callOff(errand uint64) {
 type errand struct {
 	number            uint64
 	fetcher, supplier Party
-	lender            string
+	// peer is the ledger at the other end: the lender, or the one that a document is lent to.
+	peer string
 	// aside says that it is a gateway's probe, which counts only against its lender.
 	aside  bool
 	pieces chan *carriagev1.SupplyRequest
@@ -113,8 +116,11 @@ func (b *Board) join(s *stand) {
 // Fetch passes on the pieces that one party of the other kind supplies.
 func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchRequest, send carriage.Take) error {
 	e := &errand{
-		fetcher: who, lender: fetch.GetLender(), aside: who.Gateway && carriage.IsProbe(fetch),
+		fetcher: who, peer: fetch.GetLender(), aside: who.Gateway && carriage.IsProbe(fetch),
 		pieces: make(chan *carriagev1.SupplyRequest),
+	}
+	if !who.Gateway {
+		e.peer = b.LentTo(fetch.GetTicket())
 	}
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	defer e.end(nil)
@@ -127,7 +133,7 @@ func (b *Board) Fetch(ctx context.Context, who Party, fetch *carriagev1.FetchReq
 		b.close(e, s, err != nil)
 	}
 	if who.Gateway && (err != nil || e.slow) {
-		b.Summon(e.lender)
+		b.Summon(e.peer)
 	}
 	return err
 }
@@ -167,7 +173,7 @@ func (b *Board) close(e *errand, s *stand, failed bool) {
 		s.callOff(e.number)
 	}
 	if e.fetcher.Gateway && (failed || e.slow) {
-		b.faults.note(path{s.Key, e.lender})
+		b.faults.note(path{s.Key, e.peer})
 	}
 }
 
