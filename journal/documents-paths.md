@@ -36,3 +36,17 @@ Turns are fair only if they are equally long, so the gateway sizes a range by th
 | **A probe for the manifest, which counts only against its peer** | It is 33 KiB at most, and any release can answer it. |
 
 A probe has a patience of its own. With one for both, each quick probe would have halved the time that a part gets on a narrow link.
+
+A receiver holds places too, at its sender's node. That is [a bug of its own](bugs/slow-receiver-stops-its-senders-documents.md).
+
+## What it costs
+
+Old and new ran in turn, on four cores of a busy machine, with one relay and two gateways on each side. These are the seconds from the first call to the last outcome.
+
+| | Before | After |
+|---|---|---|
+| 1,000 documents of 10 KiB | 5.4, 64, 4.2 | 5.7, 5.7, 5.1 |
+| 24 of 24 MiB | 3.2, 4.3, 2.6 | 3.6, 3.3, 3.1 |
+| One of 512 MiB | 4.4, 5.6, 3.2 | 5.1, 3.9, 2.9 |
+
+The run of 64 s was not traced. Twelve more of the new code took 3 to 11 s.

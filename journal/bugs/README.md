@@ -875,6 +875,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
+- [slow-receiver-stops-its-senders-documents](slow-receiver-stops-its-senders-documents.md): A receiver that was slow or hung stopped its sender's documents to all others.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [lost-rounds-end-the-judging](lost-rounds-end-the-judging.md): Rounds that were lost for other reasons let slow handlers through.
