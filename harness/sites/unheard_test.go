@@ -43,6 +43,11 @@ func startBehind(t *testing.T, front func(*http.Request)) (w *world, bucketDir s
 
 const stillUnheard = "bank has not answered since this ledger's cold start"
 
+func (w *world) notesDoubt(node string) bool {
+	note, _ := os.ReadFile(filepath.Join(w.Layout.NodeState(node), hindsight.File))
+	return strings.Contains(string(note), "in_doubt")
+}
+
 // B6: only the pairs with the member that is down wait for it.
 func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
 	w, _ := startWithTwoPeers(t)
@@ -58,10 +63,7 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 		w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
 		w.Start(node)
 		w.Succeeds("call port/echo mint/echo --key after-"+node, "executed")
-		w.Until(node+" has asked for itself", func() bool {
-			note, _ := os.ReadFile(filepath.Join(w.Layout.NodeState(node), hindsight.File))
-			return strings.Contains(string(note), "in_doubt")
-		})
+		w.Until(node+" has asked for itself", func() bool { return w.notesDoubt(node) })
 	}
 	w.Revive("port.gateway0")
 	w.Eventually("call port/echo bank/echo --key second --wait 1s", stillUnheard)
@@ -71,6 +73,27 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 
 // B1: such a gateway may have been paused since a snapshot, and then has seen no block that the nodes have lost.
 func TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	w.Eventually("call port/echo bank/echo --key second --detach --wait 3s", stillUnheard)
+	w.Eventually("withdraw port/echo unknown --wait 3s", stillUnheard)
+	w.Start()
+	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
+	w.Succeeds("withdraw port/echo unknown", "withdrawn")
+}
+
+// proceedOn tells only some of port's nodes to go on without bank.
+func (w *world) proceedOn(nodes ...string) {
+	for _, node := range portNodes {
+		if key := w.Layout.ProcessKey(node); !slices.Contains(nodes, node) {
+			w.Must(os.Rename(key, key+".away"))
+			defer func() { w.Must(os.Rename(key+".away", key)) }()
+		}
+	}
+	w.Eventually("proceed port --without bank", "port")
+}
+
+// bootBesideItsGateway makes a cold start without bank, of which the gateway knows nothing.
+func bootBesideItsGateway(t *testing.T) *world {
 	w, _ := startWithTwoPeers(t)
 	w.Stop("bank.node0")
 	nodes := slices.DeleteFunc(w.portProcesses(), func(p netfile.Process) bool { return p.Name == "port.gateway0" })
@@ -80,11 +103,38 @@ func TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn(t *testing.T) {
 	}
 	w.Start(portNodes...)
 	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
-	w.Eventually("call port/echo bank/echo --key second --detach --wait 3s", stillUnheard)
-	w.Eventually("withdraw port/echo unknown --wait 3s", stillUnheard)
-	w.Start()
-	w.Succeeds("call port/echo bank/echo --key second", "executed", "index 2")
-	w.Succeeds("withdraw port/echo unknown", "withdrawn")
+	return w
+}
+
+// B1: a node that alone was told to go on is like a faulty one. The withdrawals fall into several proposers' turns.
+func TestOneValidatorEndsNoDoubtInItsOwnBlocks(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	w.Until("node 0 is in doubt", func() bool { return w.notesDoubt("port.node0") })
+	w.proceedOn("port.node0")
+	w.Until("node 0 has gone on", func() bool { return !w.notesDoubt("port.node0") })
+	for key := range 12 {
+		if said, _, code := w.Try("withdraw", "port/echo", "unknown-"+strconv.Itoa(key), "--wait", "1s"); code == 0 {
+			t.Fatal(said)
+		}
+	}
+	w.Eventually("withdraw port/echo unknown --wait 1s", stillUnheard)
+}
+
+// E5
+func TestOverAThirdOfTheValidatorsEndTheDoubtForAllAndForGood(t *testing.T) {
+	w := bootBesideItsGateway(t)
+	told := portNodes[:2]
+	w.proceedOn(told...)
+	for _, node := range portNodes[2:] {
+		w.Until(node+" has dropped its doubt", func() bool { return w.hasLogged("every peer has now answered", node) })
+	}
+	for _, node := range told {
+		w.Stop(node)
+		w.Start(node)
+		w.Succeeds("withdraw port/echo after-"+node, "withdrawn")
+	}
+	w.Stop(portNodes[3])
+	w.Succeeds("call port/echo bank/echo --key second --detach", "index 2")
 }
 
 // E5: it may be another bucket than the ledger's own, however few blocks that has.
@@ -117,8 +167,8 @@ func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
 	w.Succeeds("call port/echo mint/echo --key second", "executed")
 }
 
-// B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
-func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
+// loseAPayment leaves port stopped, and put back with its bucket to before a call that only bank has seen.
+func loseAPayment(t *testing.T) (_ *world, lostHeight uint64) {
 	w, bucketDir := startWithTwoPeers(t)
 	w.Stop("mint.node0")
 	w.kill(w.portProcesses())
@@ -132,11 +182,62 @@ func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	}
 	w.startPort()
 	w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
+	lostHeight = w.height()
 	w.cutPower()
 	w.Stop("relay-0")
 	for i, dir := range dirs {
 		w.Must(errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(snapshot, strconv.Itoa(i)), dir)))
 	}
+	return w, lostHeight
+}
+
+// B1: the ledger has made other blocks of the lost ones' heights by the time that bank is back.
+func TestADoubtOutlastsRestartsAndRotations(t *testing.T) {
+	roll := func(w *world, forgetting bool) {
+		for _, node := range portNodes {
+			w.Stop(node)
+			if forgetting {
+				w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
+			}
+			w.Start(node)
+			w.Until(node+" is in doubt", func() bool { return w.notesDoubt(node) })
+			w.Succeeds("call port/echo mint/echo --detach --key after-" + node)
+		}
+	}
+	rotate := func(w *world) { w.Succeeds("admin rotate port") }
+	for name, meanwhile := range map[string]func(*world){
+		"restarts":                func(w *world) { roll(w, false) },
+		"new machines":            func(w *world) { roll(w, true) },
+		"a rotation and restarts": func(w *world) { rotate(w); roll(w, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, lostHeight := loseAPayment(t)
+			w.Stop("bank.node0")
+			w.Start("mint.node0")
+			w.startPort()
+			w.Until("port is past the lost blocks", func() bool {
+				w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
+				return w.height() > lostHeight+4
+			})
+			meanwhile(w)
+			for _, node := range portNodes {
+				w.Must(os.Truncate(w.Layout.Log(node), 0))
+			}
+			w.Start("bank.node0")
+			w.Until("port stops, or takes bank for heard", func() bool {
+				return w.hasLogged("two histories", portNodes...) || w.hasLogged("every peer has now", portNodes...)
+			})
+			if w.hasLogged("every peer has now", portNodes...) {
+				t.Error("a node has dropped its doubt")
+			}
+			w.kill(w.portProcesses())
+		})
+	}
+}
+
+// B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
+func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
+	w, _ := loseAPayment(t)
 	w.Pause(w.Process("bank.node0"))
 	w.Start("mint.node0")
 	w.startPort()

@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
 - [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
@@ -375,6 +376,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
 - [large-manifest-cannot-be-read](large-manifest-cannot-be-read.md): A span's manifest of over 32 MiB was written, and then counted as damaged.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
+- [large-result-holds-a-webhooks-pair](large-result-holds-a-webhooks-pair.md): An outcome that gets 413 holds up its pair. This is open.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
@@ -489,6 +491,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
+- [node-that-is-back-misses-a-move](node-that-is-back-misses-a-move.md): A node that came back during a move stayed on the old bucket for ten minutes.
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
@@ -506,6 +509,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
 - [old-stray-holds-a-plain-restart](old-stray-holds-a-plain-restart.md): An old stray made a plain restart wait for its backlog.
+- [old-survivor-cannot-settle](old-survivor-cannot-settle.md): A survivor on 0.7.0 could not settle with a ledger under rules 8 if a result had a document.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-backup-brings-erased-content-back](older-backup-brings-erased-content-back.md): A backup from 0.7.0 brought erased content back for a day.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
@@ -540,6 +544,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
 - [one-peers-runaways-shut-others-out](one-peers-runaways-shut-others-out.md): One peer's runaways shut a module's other peers out.
+- [one-proposer-ends-the-doubt](one-proposer-ends-the-doubt.md): One proposer could give an unheard peer's index again, and `proceed` on two nodes of four did not end the doubt.
 - [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
@@ -654,6 +659,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [refused-webhook-start-voids-live-votes](refused-webhook-start-voids-live-votes.md): A webhook's refused start voided a live copy's votes.
+- [rehearsal-blames-the-bucket](rehearsal-blames-the-bucket.md): A rehearsal's second machine said that the real bucket lacked objects.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rehearsals-record-reaches-the-real-members](rehearsals-record-reaches-the-real-members.md): A rehearsal's record reached the real members.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
@@ -709,6 +715,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
 - [rest-outlasts-a-call-whose-delivery-was-lost](rest-outlasts-a-call-whose-delivery-was-lost.md): A rest outlasted a call whose delivery was lost.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
+- [restart-ends-a-doubt](restart-ends-a-doubt.md): A restart or a rotation ended a cold start's doubt, and an executed call was denied.
 - [restart-forgets-a-peers-lead](restart-forgets-a-peers-lead.md): A restart made a node forget that a peer's clock was ahead.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.

@@ -55,6 +55,9 @@ func (n *node) perform(effect any) error {
 		e.Oldest, e.Proofs = n.disk.recent.oldest(e.Height), n.keys.prove(n.cfg.Key)
 		e.Signed, e.ClockUs = n.disk.lastSigned.Number(), n.clock.own().UnixMicro()
 		e.InDoubt, e.Lifted = n.disk.hindsight.IsInDoubt(), n.chain.lifted
+		if e.Edition = n.offSite.edition; len(e.Unheard) > 0 {
+			e.UnheardSinceMs = n.doubt.sinceMs
+		}
 		encoded, _ := json.Marshal(e) // every field has a type that marshals
 		n.broadcast(reportMessage, e.Height, encoded)
 
@@ -92,6 +95,10 @@ func (n *node) perform(effect any) error {
 		key, proposer := b.proposals[e.Round].choices.Key, n.chain.epoch.Proposer(b.height, e.Round)
 		if n.host.BacksKey(keyring.Offer{Key: key, Proposer: string(proposer), Late: e.Late}) {
 			n.core.KeyBacked(e.Round)
+		}
+	case decide.CheckUnheard:
+		if !b.omitsUnheard(b.proposals[e.Round].manifest) {
+			n.core.OmitsNone(e.Round)
 		}
 	case decide.Refuse:
 		n.cfg.Logger.Error("not voting for a block", "height", b.height, "reason", e.Reason)
