@@ -30,6 +30,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [busy-or-hung-pair-shuts-others-out](busy-or-hung-pair-shuts-others-out.md): Calls open on one pair left no room for any other pair of the peer.
+- [call-in-line-outlasts-its-vouching](call-in-line-outlasts-its-vouching.md): A call that had waited 96 s was refused for good, for a document that had long arrived.
 - [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
 - [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
@@ -115,6 +117,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancelled-row-in-line-is-executed](cancelled-row-in-line-is-executed.md): A PostgreSQL row that had waited for 17 s was paid despite its cancel.
 - [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [certificate-with-a-bom-is-refused](certificate-with-a-bom-is-refused.md): PEM files as PowerShell saves them had "no PEM data".
@@ -968,6 +971,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [two-tests-of-rules-8-failed-now-and-then](two-tests-of-rules-8-failed-now-and-then.md): Two tests failed now and then.
 - [two-wrong-settlements-split-a-deal](two-wrong-settlements-split-a-deal.md): Two wrong settlements split a deal.
+- [unanswerable-reads-hold-their-turns](unanswerable-reads-hold-their-turns.md): After a cold start beside a dead peer, the PostgreSQL connector stood still.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unapplied-settlement-halts-a-ledger](unapplied-settlement-halts-a-ledger.md): A settlement that was never applied let one node halt a ledger.
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
@@ -1035,6 +1039,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
+- [withdrawn-rows-outcome-waits-for-earlier-rows](withdrawn-rows-outcome-waits-for-earlier-rows.md): A cancelled row's outcome waited behind earlier rows, and a replay put it at its withdrawal.
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.

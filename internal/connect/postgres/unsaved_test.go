@@ -35,6 +35,48 @@ func TestAReplayRunsATriggerOnAnUnsavedRowAfterTheVerdictsThatPrecededIt(t *test
 	b.is("TABLE seen", "500")
 }
 
+// withALine has a peer that is down, and for which calls wait at the gateway.
+func withALine(t *testing.T) *bank {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
+	b.Stop("east.node0")
+	b.connect()
+	b.exec(insert("first"))
+	b.becomes(unended, "0")
+	gateway, sent := b.Link("south", b.Token("south")), 0
+	b.Until("east has no room", func() bool {
+		sent++
+		res, err := gateway.CallBatch(b.Ctx, &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{
+			{From: "echo", To: "east/echo", Key: fmt.Sprint("e", sent), TimeoutMs: 59_000},
+			{From: "echo", To: "north/echo", Key: fmt.Sprint("n", sent)},
+		}})
+		b.Must(err)
+		return res.Answers[0].Failure.GetCause() == ferryv1.Cause_CAUSE_BACKPRESSURE
+	})
+	return b
+}
+
+const manyRows = `INSERT INTO ferry.calls (key, destination, timeout)
+	SELECT 'k' || n, 'east/bank', '59 s' FROM generate_series(1, 500) n;`
+
+const cancelLast, lastOutcome = "UPDATE ferry.calls SET cancel = true WHERE key = 'k500'",
+	"SELECT outcome, reason FROM ferry.calls WHERE key = 'k500'"
+
+// A replay puts the outcome at the row's withdrawal, so it must not have waited for the rows before it.
+func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
+	b := withALine(t)
+	b.exec(manyRows + cancelLast)
+	b.becomes(lastOutcome, "not_saved cancelled")
+}
+
+func TestARowThatIsCancelledInAGatewaysLineIsNeverSaved(t *testing.T) {
+	b := withALine(t)
+	b.exec(manyRows)
+	b.becomes("SELECT index FROM ferry.calls WHERE key = 'k1'", "1")
+	b.exec(cancelLast)
+	b.becomes(lastOutcome, "not_saved cancelled")
+}
+
 // The ledger has no event for a row that it never saved, so the withdrawal of its key places that row's trigger.
 func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.T) {
 	b := south(t)
