@@ -159,4 +159,3 @@ func TestManyMembersThatHangHoldUpNoOthersDocuments(t *testing.T) {
 		}, 0, "")
 	}
 }
-
