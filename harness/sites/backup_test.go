@@ -99,3 +99,17 @@ func TestABackupAndTheArchiveAreReadAndRestoredWithNoLedger(t *testing.T) {
 	// A backup follows its ledger into the next generation.
 	w.Expect("backup port "+backup, 0, "Checked every block")
 }
+
+func TestARepeatedBackupKeepsItsHistoryIfTheArchiveHasAnother(t *testing.T) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	w, lostHeight := loseAPayment(t, func(w *world) { w.backUpAll(backup) })
+	w.Stop("bank.node0")
+	w.Start("mint.node0")
+	w.startPort()
+	w.Until("the archive has the span of the lost blocks", func() bool {
+		w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
+		return w.height() > lostHeight+70 && w.Metric("port.node0", "ferry_history_unarchived_blocks") < 64
+	})
+	w.Expect("backup port "+backup, 1, "another history than the archive's")
+	w.Expect("calls port/echo --from "+backup, 0, "payment")
+}

@@ -10,6 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/ops/directory"
 )
 
 func TestASpareCountsForNothingInAMove(t *testing.T) {
@@ -177,4 +181,27 @@ func TestANodeThatIsBackDuringAMoveFollowsIt(t *testing.T) {
 		return strings.Contains(string(note), second)
 	})
 	e.call()
+}
+
+// Two commands that overlap give the same edition.
+func TestANodeTakesOneMoveOfEachEdition(t *testing.T) {
+	first, second, third := newSwitchedBucket(t), newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	e.Expect("admin archive port "+second.url, 0)
+	e.call()
+	key, err := identity.LoadKey(e.Layout.AdminKey("port"))
+	e.Must(err)
+	e.until("a node answers the second order", func() bool {
+		link, err := directory.Dial(e.Network().Ledger("port").Nodes[0], key)
+		e.Must(err)
+		defer link.Close()
+		order := &memberv1.MoveArchiveRequest{Place: third.url}
+		trial, err := link.MoveArchive(t.Context(), order)
+		if order.Edition = trial.GetEdition(); err == nil {
+			if _, err = link.MoveArchive(t.Context(), order); err == nil {
+				t.Fatal("it has taken both")
+			}
+		}
+		return strings.Contains(err.Error(), "another move")
+	})
 }

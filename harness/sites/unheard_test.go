@@ -168,7 +168,7 @@ func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
 }
 
 // loseAPayment leaves port stopped, and put back with its bucket to before a call that only bank has seen.
-func loseAPayment(t *testing.T) (_ *world, lostHeight uint64) {
+func loseAPayment(t *testing.T, beforeTheLoss ...func(*world)) (_ *world, lostHeight uint64) {
 	w, bucketDir := startWithTwoPeers(t)
 	w.Stop("mint.node0")
 	w.kill(w.portProcesses())
@@ -182,6 +182,9 @@ func loseAPayment(t *testing.T) (_ *world, lostHeight uint64) {
 	}
 	w.startPort()
 	w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
+	for _, do := range beforeTheLoss {
+		do(w)
+	}
 	lostHeight = w.height()
 	w.cutPower()
 	w.Stop("relay-0")

@@ -115,8 +115,11 @@ func (s memberService) MoveArchive(
 	} else if next.GetEdition() == 0 {
 		return response, nil
 	}
+	if err := placement.Move(next); err != nil {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "it cannot move: %v", err)
+	}
 	response.Moved, response.Running = true, false
-	return response, placement.Move(next)
+	return response, nil
 }
 
 func checkPlace(ctx context.Context, placement Placement, archive *memberv1.Archive) error {

@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [backup-overwrites-the-true-history](backup-overwrites-the-true-history.md): A repeated backup replaced the only true state, and then refused.
 - [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
 - [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
@@ -562,6 +563,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
+- [overlapping-moves-both-succeed](overlapping-moves-both-succeed.md): Of two moves of the archive that overlapped, the last named a bucket that no node used.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
 - [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An order that was given up made a settlement doubt a whole archive.
@@ -616,6 +618,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
 - [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
+- [put-back-bucket-lacks-its-spans](put-back-bucket-lacks-its-spans.md): A bucket that was put back from a copy stayed without its spans for an hour.
 - [put-back-ledger-denies-what-its-gateway-confirmed](put-back-ledger-denies-what-its-gateway-confirmed.md): A gateway denied calls that it had confirmed.
 - [put-back-ledger-does-not-ask-a-retired-peer](put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
 - [put-back-ledger-forgets-a-member-added-by-file](put-back-ledger-forgets-a-member-added-by-file.md): A ledger that was put back passed over a member that it had added since.
@@ -836,6 +839,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [several-signers-lock-a-token](several-signers-lock-a-token.md): Several signers could lock a token together.
+- [shards-starve-on-a-narrow-link](shards-starve-on-a-narrow-link.md): A large block never crossed a link to the bucket that had narrowed.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
@@ -927,6 +931,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [surveying-relay-holds-off-prompts](surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
 - [survivor-signs-both-sides-of-a-settlement](survivor-signs-both-sides-of-a-settlement.md): `verify` said "by agreement" of a settlement that one side had signed alone.
 - [survivor-tells-no-unlisted-node](survivor-tells-no-unlisted-node.md): A survivor showed no settlement to a node that its record lacked.
+- [suspended-member-stays-in-doubt](suspended-member-stays-in-doubt.md): A peer that had suspended a member never answered its new nodes.
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.

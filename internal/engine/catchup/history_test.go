@@ -158,7 +158,7 @@ func TestANodeDoesNotJoinItsFalseBlocksToTheTrueHistory(t *testing.T) {
 	nodes[0].chain = &forged
 	advance(12, nodes[0])
 	advance(150, nodes[1:]...)
-	must(t, nodes[0].Level(t.Context(), 150))
+	nodes[0].copyUnchecked()
 	for range 2 {
 		err := nodes[0].Backfill(t.Context())
 		if err == nil || !strings.Contains(err.Error(), "block 12 is of another") {

@@ -111,7 +111,9 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 	}
 	err = s.follow(ctx, found, atLeast)
 	if errors.Is(err, errGone) && found.agreed > s.store.Height() {
-		if err := s.copyState(ctx); err != nil {
+		if s.hasAnotherHistory(ctx) {
+			return err // A copy would replace what may be the only state of the true history.
+		} else if err := s.copyState(ctx); err != nil {
 			return err
 		}
 		return s.level(ctx, atLeast)

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,9 +25,28 @@ func copiedOver(t *testing.T, c *chain, isFalse bool) []*member {
 	}
 	advance(lastOwn, nodes[0])
 	advance(copiedHeight, nodes[1:]...)
-	must(t, nodes[0].Level(t.Context(), copiedHeight))
+	nodes[0].copyUnchecked()
 	nodes[0].restart()
 	return nodes
+}
+
+// copyUnchecked is what Level does if the peers cannot show the block after the node's last.
+func (m *member) copyUnchecked() {
+	ctx := m.t.Context()
+	must(m.t, m.persist(ctx, "copy", func(s *session) error { return s.copyState(ctx) }))
+}
+
+func TestNoStateIsCopiedOverAnotherHistory(t *testing.T) {
+	c := newChain()
+	nodes, other := newLedger(t, c, 4), *c
+	other.flavour, other.forkAfter = 1, 5
+	nodes[0].chain = &other
+	advance(lastOwn, nodes[0])
+	advance(copiedHeight, nodes[1:]...)
+	err := nodes[0].Level(t.Context(), copiedHeight)
+	if height := nodes[0].store.Height(); height != lastOwn || !strings.Contains(fmt.Sprint(err), "another history") {
+		t.Errorf("it ends at block %d: %v", height, err)
+	}
 }
 
 // archiveUpTo has node 0 cover its gap as the peers let go of their blocks. It returns what reads their archive.

@@ -47,6 +47,9 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 		if err := checkBase(&cfg, blocks); err != nil {
 			return err
 		}
+		if err := checkArchivedNext(ctx, &cfg, blocks, copier); err != nil {
+			return err
+		}
 		if err := copier.Level(ctx, 1); err != nil {
 			return err
 		}
@@ -75,6 +78,27 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 		err = generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)
 	}
 	return copied, err
+}
+
+// checkArchivedNext refuses an earlier copy if the archive has only blocks after it that do not follow it. The nodes
+// may have let go of that block, and nothing would then show this before the copy's state is replaced.
+func checkArchivedNext(ctx context.Context, cfg *Config, blocks *store.Store, copier *catchup.Node) (foreign error) {
+	last, _ := blocks.Block(blocks.Attested()) // It may be empty, and the check finds damage.
+	if last == nil {
+		return nil
+	}
+	for next, err := range cfg.History.Archived(ctx, last.GetHeight()) {
+		switch height := next.GetHeight(); {
+		case height > last.GetHeight()+1:
+			return foreign
+		case err != nil || height <= last.GetHeight() || copier.Verify(next) != nil:
+		case catchup.Follows(last, next) == nil:
+			return nil
+		default:
+			foreign = fmt.Errorf("its block %d is of another history than the archive's", last.GetHeight())
+		}
+	}
+	return foreign
 }
 
 // checkBase refuses a copy that has another block than the generation's base, or than its first.

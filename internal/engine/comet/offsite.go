@@ -95,6 +95,7 @@ func (n *node) openOffSite(departure *offsite.Departure) (closeIt func()) {
 		Pace:     offsite.NewPace(cfg.Interval, func(reason string) { tell(&slow, reason) }),
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
 		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: n.wantBlock,
+		Recheck: n.host.History().Recheck,
 		OffSite: cfg.History.OffSite, Departure: departure, Stopped: n.heedStop, Marked: uint64(n.disk.marked()),
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})

@@ -126,6 +126,12 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 	if err != nil {
 		return asked, err
 	}
+	// An archive that was put back from a copy lacks the spans since then too, and no checkpoint mends those.
+	last := k.schedule.last()
+	isAlike := last.whole && last.root.Equal(root) && last.readers == seen.readers
+	if isAlike && (seen.height < last.height || !seen.whole) && k.config.Recheck != nil {
+		k.config.Recheck(seen.height)
+	}
 	k.config.Metrics.latest.Set(float64(seen.height))
 	return seen, nil
 }

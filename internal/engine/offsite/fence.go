@@ -121,7 +121,7 @@ func (k *Keeper) putFenced(ctx context.Context, seat Seat, b Block) error {
 	if err := k.enter(ctx, key); err != nil {
 		return err
 	}
-	unwritten := k.createBlock(ctx, seat, b)
+	unwritten := k.createBlock(ctx, &k.uplink, seat, b)
 	if unwritten == nil {
 		raise(&k.fence.claimed, height)
 	} else if !errors.Is(unwritten, archive.ErrTaken) {
@@ -178,14 +178,14 @@ func (k *Keeper) finishDeparture(ctx context.Context) {
 
 // createBlock writes over nothing but a copy of the same block. Its note may lack the attestation of the one before,
 // and a node that had the wrong program has left another result.
-func (f folder) createBlock(ctx context.Context, seat Seat, b Block) error {
+func (f folder) createBlock(ctx context.Context, link *uplink, seat Seat, b Block) error {
 	own, err := seat.shardOf(b)
 	if err != nil {
 		return err
 	}
 	var pieces errgroup.Group
 	if own != nil && len(own.pieces) > 1 {
-		pieces.Go(func() error { return f.putPieces(ctx, seat, own) })
+		pieces.Go(func() error { return f.putPieces(ctx, link, seat, own) })
 	}
 	name, content, taken := f.encodeBlock(ctx, seat.Key, b, own)
 	if taken == nil {

@@ -64,6 +64,8 @@ type Config struct {
 	Pace *Pace
 	// Archived is the height up to which the archive has every span.
 	Archived func() uint64
+	// Recheck, if set, is told of a block after which the archive may have lost spans.
+	Recheck func(after uint64)
 	// Formers, if set, lists the places that the archive has left.
 	Formers func() []*archive.Archive
 	// Trouble is told why the ledger waits for the archive, or could not be rebuilt from it, and "" once that is over.
@@ -104,6 +106,7 @@ type Keeper struct {
 	kept   atomic.Uint64
 	fence  fence
 	office office
+	uplink uplink
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -27,12 +25,8 @@ import (
 // A shard's head has the name and the form of a whole copy. It has the rest of the record, the decision, the layout and
 // the first piece. Each further piece is an object that its hash names and opens. See journal/shards.md.
 
-const (
-	// leastShardedBytes is where a body outweighs a head by enough to give up a lone copy's use for a restore.
-	leastShardedBytes = 32 << 10
-	// piecesAtOnce leaves the head one of the connections that a bucket's client keeps open.
-	piecesAtOnce = 15
-)
+// leastShardedBytes is where a body outweighs a head by enough to give up a lone copy's use for a restore.
+const leastShardedBytes = 32 << 10
 
 // sharedSections are those of a record that validators cannot word differently.
 func sharedSections(record *ledgerv1.Block) []*[]byte {
@@ -75,13 +69,12 @@ func (f folder) pieceName(height uint64, stripe int, sum erasure.Sum) string {
 }
 
 // putPieces writes those that the head lacks. A name can only ever have one content, so no twin's is written over.
-func (f folder) putPieces(ctx context.Context, seat Seat, own *shard) error {
-	var writing errgroup.Group
-	writing.SetLimit(piecesAtOnce)
+func (f folder) putPieces(ctx context.Context, link *uplink, seat Seat, own *shard) error {
+	var uploads []func(context.Context) error
 	for stripe := 1; stripe < len(own.pieces); stripe++ {
 		sum := own.layout.Sums(stripe)[seat.position()]
 		name := f.pieceName(own.record.GetHeight(), stripe, sum) + tagOf(seat.Key)
-		writing.Go(func() error {
+		uploads = append(uploads, func(ctx context.Context) error {
 			err := f.CreateUnder(ctx, name, sum, own.pieces[stripe])
 			if errors.Is(err, archive.ErrTaken) {
 				err = f.PutUnder(ctx, name, sum, own.pieces[stripe])
@@ -89,7 +82,7 @@ func (f folder) putPieces(ctx context.Context, seat Seat, own *shard) error {
 			return err
 		})
 	}
-	return writing.Wait()
+	return link.send(ctx, uploads)
 }
 
 // A listedPiece opens with its sum.

@@ -47,8 +47,14 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 		return nil, err
 	}
 	defer link.Close()
-	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
-		&sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger})
+	client := sightingv1connect.NewSightingServiceClient(link.Client)
+	request := &sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger}
+	seen, err := client.Attestations(ctx, request)
+	if request.Record = q.Record; connect.CodeOf(err) == connect.CodePermissionDenied && q.Record != nil {
+		if more, failure := client.Attestations(ctx, request); failure == nil {
+			seen, err = more, nil
+		}
+	}
 	untrusted = Bounded(seen.GetAttestations())
 	stranger := connect.CodeOf(err) == connect.CodePermissionDenied
 	if stranger {

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Register adds the SightingService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
@@ -65,6 +66,8 @@ func (s service) Attestations(
 		subjects = []string{named}
 	case slices.Contains(subjects, s.config.Ledger):
 		return &sightingv1.AttestationsResponse{Attestations: s.attestationsOf(named)}, nil
+	case s.isAddedCaller(ctx, request):
+		subjects = []string{named}
 	default:
 		return s.answerStranger(ctx, request)
 	}
@@ -90,6 +93,23 @@ func (s service) Attestations(
 	}
 	response.Attestations = Bounded(response.GetAttestations())
 	return response, nil
+}
+
+// isAddedCaller is for a start's question from a node that only a later record lists. A ledger takes none from a peer
+// that it has suspended, and is that peer's witness all the same.
+func (s service) isAddedCaller(ctx context.Context, request *sightingv1.AttestationsRequest) bool {
+	caller, shown := rpcserver.Caller(ctx)
+	peer := request.GetLedger()
+	if !shown || s.config.IsAdded == nil || request.GetRecord() == nil || request.GetNext() == math.MaxUint64 ||
+		peer == s.config.Ledger || !route.ValidName(peer) {
+		return false
+	}
+	done, err := s.awaitReading(ctx, strangers)
+	if err != nil {
+		return false
+	}
+	defer done()
+	return s.config.IsAdded(peer, caller, request.GetRecord())
 }
 
 // routeFrom says what the ledger has taken from a peer, and whether it has settled with it.

@@ -156,3 +156,20 @@ func TestOnlyANodesOperatorNamesAbsentMembers(t *testing.T) {
 		t.Error("the node has not heard its own key")
 	}
 }
+
+func TestAPeerThatTakesNoRecordStillAnswersAnAddedNode(t *testing.T) {
+	config := ofCustoms(route.TrustRoot{})
+	config.IsAdded = func(peer string, _ identity.PublicKey, record []byte) bool {
+		return peer == "port" && string(record) == "later"
+	}
+	book := Open(config, discard)
+	book.see("port", route.TrustRoot{}, []byte("seen"))
+	node := serve(t, book)
+	for record, isShown := range map[string]bool{"later": true, "earlier": false} {
+		q := Question{Ledger: "port", Head: 5, Record: []byte(record)}
+		shown, err := Ask(t.Context(), node, identity.NewKey(), q)
+		if (err == nil) != isShown || (len(shown) > 0) != isShown {
+			t.Errorf("with the %s record it shows %q: %v", record, shown, err)
+		}
+	}
+}

@@ -40,6 +40,7 @@ func Backup(
 	if err := checkBackupDir(cfg, local); err != nil {
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}
+	cfg.History, _ = historyOf(p) // fillFromArchive says why there is no archive.
 	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store, isLost func(uint64) bool) {
 		fillFromArchive(ctx, p, blocks, isLost)
 	})

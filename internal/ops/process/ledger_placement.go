@@ -158,8 +158,18 @@ func (pl *placement) Check(ctx context.Context, to *memberv1.Archive) error {
 	return (&offsite.Openings{Disk: vfs.Default, Dir: pl.p.Layout.NodeState(pl.p.Name)}).CheckKept(ctx, site)
 }
 
-func (pl *placement) Move(to *memberv1.Archive) error {
-	return pl.change(func(note *archiveNote) { note.take(directory.ArchiveOf(to), pl.p.Ledger) })
+// errOvertakenMove lets only one of two moves that overlap get a quorum, since they give the same edition.
+var errOvertakenMove = errors.New("another move of the archive has reached it first")
+
+func (pl *placement) Move(to *memberv1.Archive) (overtaken error) {
+	err := pl.change(func(note *archiveNote) {
+		if next := directory.ArchiveOf(to); next.Edition != note.Edition {
+			note.take(next, pl.p.Ledger)
+		} else if next.Settings != note.Settings {
+			overtaken = errOvertakenMove
+		}
+	})
+	return errors.Join(err, overtaken)
 }
 
 // take adds the places that the note has had to those that another archive has left. A network file that names one of

@@ -131,6 +131,8 @@ type History struct {
 	logger  *slog.Logger
 	index   index
 	notes   table
+	// doubted is nil, or the first span that tendNew is to tend again.
+	doubted atomic.Pointer[uint64]
 	// links lead to the siblings.
 	links   *live.Value[links]
 	unwatch func()

@@ -124,6 +124,19 @@ func (h *History) Mend(ctx context.Context, height uint64) error {
 	return h.markDue(span, blockError(height, h.searchSiblings(ctx, span).mend(height)))
 }
 
+// Recheck has the spans tended again that were archived at about a height or later.
+func (h *History) Recheck(after uint64) {
+	const lagging = 2
+	span := catalog.SpanOf(max(after, 1))
+	span -= min(span, lagging)
+	if earlier := h.doubted.Load(); earlier == nil || span < *earlier {
+		h.doubted.Store(&span)
+	}
+	if h.latest.Load() != nil {
+		h.wakeWorkers()
+	}
+}
+
 // tendNew tends each span once, in order. It waits for those that the node is still copying from its siblings.
 func (h *History) tendNew(ctx context.Context) error {
 	if err := h.checkNotes(); err != nil {
@@ -131,6 +144,11 @@ func (h *History) tendNew(ctx context.Context) error {
 	}
 	if err := h.dropEntered(); err != nil {
 		return err
+	}
+	if span := h.doubted.Swap(nil); span != nil {
+		if err := h.progress.change(func(p *progress) { p.Tended = min(p.Tended, *span) }); err != nil {
+			return err
+		}
 	}
 	for span := h.progress.get().Tended; h.isComplete(span); span++ {
 		readers := h.progress.get().Readers

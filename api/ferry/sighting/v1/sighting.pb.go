@@ -30,8 +30,8 @@ type AttestationsRequest struct {
 	// The caller's own ledger, or any peer's if the caller is a node of the same ledger as this one. If it is empty, the
 	// answer is for every ledger that lists the caller's key.
 	Ledger string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// The record of the caller's member. If this node has only an earlier one, which lacks the caller, it shows the
-	// caller a settlement all the same.
+	// The record of the caller's member. If this node has only an earlier one, which lacks the caller, it answers
+	// the caller all the same.
 	Record        []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
