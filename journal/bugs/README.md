@@ -31,6 +31,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
 - [backup-overwrites-the-true-history](backup-overwrites-the-true-history.md): A repeated backup replaced the only true state, and then refused.
+- [busy-or-hung-pair-shuts-others-out](busy-or-hung-pair-shuts-others-out.md): Calls open on one pair left no room for any other pair of the peer.
+- [call-in-line-outlasts-its-vouching](call-in-line-outlasts-its-vouching.md): A call that had waited 96 s was refused for good, for a document that had long arrived.
 - [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
 - [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
@@ -116,6 +118,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancelled-row-in-line-is-executed](cancelled-row-in-line-is-executed.md): A PostgreSQL row that had waited for 17 s was paid despite its cancel.
 - [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [certificate-with-a-bom-is-refused](certificate-with-a-bom-is-refused.md): PEM files as PowerShell saves them had "no PEM data".
@@ -146,6 +149,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-blames-the-wrong-step](console-blames-the-wrong-step.md): The console blamed a worker for an outage.
 - [console-freezes-on-a-quiet-route](console-freezes-on-a-quiet-route.md): The console froze on a quiet route.
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
+- [contract-that-is-not-deterministic-halts-its-ledger](contract-that-is-not-deterministic-halts-its-ledger.md): One call to a contract that was not deterministic halted its ledger.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
 - [copy-of-the-state-begins-again](copy-of-the-state-begins-again.md): A copy of the state began again after each power cut.
@@ -377,6 +381,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
 - [large-manifest-cannot-be-read](large-manifest-cannot-be-read.md): A span's manifest of over 32 MiB was written, and then counted as damaged.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
+- [large-result-holds-a-webhooks-pair](large-result-holds-a-webhooks-pair.md): An outcome that gets 413 holds up its pair. This is open.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
@@ -971,6 +976,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [two-tests-of-rules-8-failed-now-and-then](two-tests-of-rules-8-failed-now-and-then.md): Two tests failed now and then.
 - [two-wrong-settlements-split-a-deal](two-wrong-settlements-split-a-deal.md): Two wrong settlements split a deal.
+- [unanswerable-reads-hold-their-turns](unanswerable-reads-hold-their-turns.md): After a cold start beside a dead peer, the PostgreSQL connector stood still.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unapplied-settlement-halts-a-ledger](unapplied-settlement-halts-a-ledger.md): A settlement that was never applied let one node halt a ledger.
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
@@ -1038,6 +1044,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
+- [withdrawn-rows-outcome-waits-for-earlier-rows](withdrawn-rows-outcome-waits-for-earlier-rows.md): A cancelled row's outcome waited behind earlier rows, and a replay put it at its withdrawal.
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
 - [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.

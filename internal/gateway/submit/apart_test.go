@@ -45,6 +45,14 @@ func (m *model) pass(span time.Duration) {
 	}
 }
 
+// loseScout has a pair's scout go and become late, so that its further calls wait.
+func (m *model) loseScout(service, peer string) {
+	before := len(m.held)
+	m.send(service, 0, peer)
+	m.pass(5 * time.Second)
+	m.held = m.held[:before]
+}
+
 func TestOneTurnEmptiesLinesThatShareDealsC40(t *testing.T) {
 	const calls = 6000
 	m, random := withFull(t, 20*time.Second, "bank", "customs"), rand.New(rand.NewPCG(1, 0))
@@ -85,6 +93,7 @@ func TestDealsThatHoldUpOnlyTheirLikeWaitForRoomR8(t *testing.T) {
 
 func TestACallIsRefusedAtItsTimeoutWhereverItStandsR8(t *testing.T) {
 	m := withFull(t, 55*time.Second, "dead")
+	m.loseScout("busy", "dead")
 	m.send("busy", 0, "dead")
 	m.timeout = time.Second
 	m.send("busy", 0, "dead")
@@ -99,7 +108,7 @@ func TestLanesGiveAServiceNoMoreTurnsP5(t *testing.T) {
 		m.send("wide", lane, "bank")
 		m.send("narrow", 0, "bank")
 	}
-	m.peers["bank"].open -= 20
+	m.peers["bank"].open -= 19 // One more goes as a scout.
 	if m.turnLines(); len(m.held) != 20 || m.services["narrow"].inLine.calls != 90 {
 		t.Errorf("%d have gone, and the service with one lane has %+v left", len(m.held), m.services["narrow"].inLine)
 	}
@@ -134,6 +143,7 @@ func TestAResendOfASavedCallReachesItsLedgerInAnOutageR7(t *testing.T) {
 		t.Fatal("the first attempt found no room")
 	}
 	m.release(&m.held[0].ticket, &Reply{Code: event.Saved})
+	m.loseScout("busy", "dead")
 	m.take(call)
 	m.pass(5 * time.Second)
 	standing := m.lines.firstUnasked(10, m.now)

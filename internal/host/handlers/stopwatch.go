@@ -34,7 +34,11 @@ type stopwatch struct {
 	// reads is odd while the broker may be waiting for the state, and lookReads is what it was at the last look.
 	reads     atomic.Uint64
 	lookReads uint64
+	// isStarved reports whether the machine keeps a thread from a core just now.
+	isStarved func(thread) bool
 }
+
+func isStarved(t thread) bool { return t.heldUp() || goroutinesWait() }
 
 // start holds the goroutine to its thread until stop.
 func (s *stopwatch) start() {
@@ -58,7 +62,7 @@ func (s *stopwatch) stalled() bool { return s.lookReads%2 == 1 && s.reads.Load()
 func (s *stopwatch) look() {
 	before := s.lookCPU
 	s.lookCPU = s.thread.cpuTime()
-	if s.lookReads = s.reads.Load(); s.lookReads%2 == 1 || s.thread.heldUp() || goroutinesWait() {
+	if s.lookReads = s.reads.Load(); s.lookReads%2 == 1 || s.isStarved(s.thread) {
 		s.kept += max(0, lookEvery-(s.lookCPU-before))
 	}
 }

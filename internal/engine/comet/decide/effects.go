@@ -88,4 +88,8 @@ type (
 	Judge struct{ Tolerated time.Duration }
 	// Need has the trial run to its end, whatever its handlers do.
 	Need struct{}
+	// Trace has the ballot's later trials sum each run apart. A Result is an effect too, and goes to every peer.
+	Trace struct{}
+	// Blame names the places in the trial's Result of the runs that did something else on another validator.
+	Blame struct{ Runs []int }
 )
