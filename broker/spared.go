@@ -11,10 +11,20 @@ import (
 type Suspect struct {
 	skip.Order
 	DeadlineMs int64
+	// Differs says that it returned, but did something else on other validators.
+	Differs bool `json:",omitempty"`
 }
 
 // Suspect names the run in any block.
-func (r Run) Suspect() Suspect { return Suspect{r.Order(), r.DeadlineMs} }
+func (r Run) Suspect() Suspect { return Suspect{Order: r.Order(), DeadlineMs: r.DeadlineMs} }
+
+// Explain names it for an operator.
+func (s Suspect) Explain() string {
+	if s.Differs {
+		return s.String() + skip.Differs
+	}
+	return s.String()
+}
 
 // Spares reports whether no run can have a suspect's name any more, once a block's clock has shown a time.
 func (v *View) Spares(suspect Suspect, clockMs int64) bool {
@@ -26,9 +36,7 @@ func (v *View) Spares(suspect Suspect, clockMs int64) bool {
 		known := v.keyed(new(idOf(call.Service(), call.Key)), call.Service(), call.Key)
 		return known.saved()
 	}
-	p, err := v.find(&ferryv1.Pair{
-		From: call.Pair.From.String(), To: call.Pair.To.String(), Lane: uint32(call.Pair.Lane),
-	})
+	p, err := v.find(namedPair(call.Pair))
 	if err != nil {
 		return false
 	}

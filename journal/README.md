@@ -26,7 +26,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [skipping](skipping.md): getting past a handler that never returns.
 - [one-digest](one-digest.md): where a payload is hashed and copied, and why one digest was not built.
 - [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
-- [resting](resting.md): how the other services go on meanwhile.
+- [resting](resting.md): how the other pairs go on meanwhile.
+- [comparing-results](comparing-results.md): how validators find a contract that is not deterministic before they decide its block.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
 - [signatures](signatures.md): checking a header's signatures.
@@ -65,6 +66,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.
 - [waiting-unsaved](waiting-unsaved.md): a call that would not end in time waits at its gateway, and four designs of admission in one model.
+- [scouts](scouts.md): how a quiet pair finds room beside one that hangs or is busy.
 - [floods-check](floods-check.md): an independent check of credit and pulling links, and why no peer is held to the inboxes' allowance.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.

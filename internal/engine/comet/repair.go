@@ -63,6 +63,9 @@ func (n *node) ask(height int64) {
 
 // answer sends a peer all that this node has of a height, except what the peer has listed.
 func (n *node) answer(p *peer, height int64, listed []byte) {
+	if n.told.height == height && height > 0 {
+		p.send(resultMessage, height, n.told.encoded)
+	}
 	if d := n.disk.recent.decision(height); d != nil {
 		p.send(decisionMessage, height, d.encode())
 	}

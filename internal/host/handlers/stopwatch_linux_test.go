@@ -52,7 +52,7 @@ func TestRunsThatOftenLoseTheirCoreCountNoWait(t *testing.T) {
 
 // R9
 func TestARunIsNotTimedByAnotherThreadsClock(t *testing.T) {
-	s := stopwatch{origin: time.Now()}
+	s := stopwatch{origin: time.Now(), isStarved: isStarved}
 	s.start()
 	other := make(chan thread)
 	go func() { other <- thisThread() }()

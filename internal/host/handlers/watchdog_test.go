@@ -12,8 +12,15 @@ import (
 	"tidewater.example/ferry/broker"
 )
 
+// watchedCalmly is for a false clock, under which all looks may come before the run's thread has gone to sleep.
+func watchedCalmly(t *testing.T) (h *Watcher, run func(service string, handler func())) {
+	h, run = watched(t)
+	h.watch.isStarved = func(thread) bool { return false }
+	return h, run
+}
+
 func TestTheWatchdogRestsAfterABlockAndWakesForTheNext(t *testing.T) {
-	h, run := watched(t)
+	h, run := watchedCalmly(t)
 	synctest.Test(t, func(t *testing.T) {
 		var told []string
 		h.process.Tell = func(run string) { told = append(told, run) }
@@ -41,7 +48,7 @@ func TestOnlyAHandlersOwnTimeMakesItASuspect(t *testing.T) {
 		"a slow disk":             {reading: lookEvery * 7 / 10, stuck: true},
 		"a loop that reads a bit": {between: lookEvery * 7 / 10, stuck: true, rested: true},
 	} {
-		h, run := watched(t)
+		h, run := watchedCalmly(t)
 		synctest.Test(t, func(t *testing.T) {
 			var stuck, rested atomic.Bool
 			h.process = Stuck{
@@ -67,7 +74,7 @@ func TestOnlyAHandlersOwnTimeMakesItASuspect(t *testing.T) {
 
 func TestOnlyAHandlersOwnTimeIsLoggedAsLong(t *testing.T) {
 	for _, own := range []bool{false, true} {
-		h, run := watched(t)
+		h, run := watchedCalmly(t)
 		var log bytes.Buffer
 		h.logger = slog.New(slog.NewTextHandler(&log, nil))
 		synctest.Test(t, func(*testing.T) {
@@ -89,7 +96,7 @@ func TestOnlyAHandlersOwnTimeIsLoggedAsLong(t *testing.T) {
 
 // M4: on a starved machine a module's run may take any time, and it will still end.
 func TestASlowModuleIsNeverNamedOrRested(t *testing.T) {
-	h, _ := watched(t)
+	h, _ := watchedCalmly(t)
 	synctest.Test(t, func(t *testing.T) {
 		h.process = Stuck{
 			Dir: t.TempDir(), Tell: func(run string) { t.Errorf("%s is named as stuck", run) },
