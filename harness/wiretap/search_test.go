@@ -36,7 +36,7 @@ func (n *network) checkTape() {
 	n.Logf("the tape has %d bytes, with %d envelopes under %d keys", len(n.tape.said),
 		len(n.tape.envelopes), len(n.stolen))
 	if answered := slices.Sorted(maps.Keys(n.tape.answered)); !slices.Equal(answered,
-		[]string{"Exchange", "Info", "Office", "Survey"}) {
+		[]string{"Exchange", "Info", "Office", "Rotations", "Survey"}) {
 		n.Errorf("a relay's empty request is answered by %v", answered)
 	}
 
