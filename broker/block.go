@@ -138,6 +138,8 @@ type Block struct {
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
 	// that operations made beside their own.
 	produced, sendsWrote int
+	// writeParts bytes of handlers' writes count as one in those.
+	writeParts int
 	// worked counts the steps of queued work that were taken before End.
 	worked int
 	// appointmentTurns is how many more steps may go to timers and abandoned calls.
@@ -169,6 +171,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptVersions()
 	block.adoptModules()
 	block.adoptPace()
+	block.writeParts = block.findWriteParts()
 	block.readClock()
 	block.noteDoubt(lastRules)
 	block.noteMarksBegin(lastRules)

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -26,8 +27,9 @@ const (
 	maxOneLogBytes = MaxWrittenBytes - 1<<10
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
-	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
-	writeParts = 8
+	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in mostWriteParts.
+	// Under rules 8 they count for more, if a block's bytes would otherwise hold over blockWriteBytes of them.
+	mostWriteParts, blockWriteBytes = 8, 96 << 20
 )
 
 // handlerContext implements contract.Context. It holds a run's effects back until the run has
@@ -175,6 +177,14 @@ func (h *handlerContext) run(handler func() error) *failure {
 	return failed
 }
 
+// findWriteParts keeps a block's writes to what a node holds in memory, and copies to another.
+func (b *Block) findWriteParts() int {
+	if b.settings.versions.Rules < registry.GuardedRules || b.env.Bytes <= blockWriteBytes/mostWriteParts {
+		return mostWriteParts
+	}
+	return max(1, blockWriteBytes/b.env.Bytes)
+}
+
 func (h *handlerContext) commit() {
 	b := h.block
 	// An engine's digest may follow the order of writes, and a handler that ranges over a map must not change that.
@@ -182,7 +192,7 @@ func (h *handlerContext) commit() {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	}
 	logged := len(b.events.Logs) - h.logsFrom
-	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
+	if size := logged + max(0, h.written-logged)/b.writeParts; !h.queued {
 		b.sendsWrote += size + h.sentBytes
 	} else {
 		b.produced += size

@@ -24,6 +24,8 @@ var storiesSince = map[uint32]map[string]story{
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
 		"documents": {play: documents}, "kept pairs": {play: keptPairs},
+
+		"largest writes": {play: largestWrites},
 	},
 	8: {
 		"votes in parts": {play: votesInParts},

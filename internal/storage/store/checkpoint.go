@@ -16,7 +16,7 @@ func (s *Store) drawTarget() {
 func (s *Store) fullness() float64 {
 	g := s.epoch.memory
 	weight, blocks := float64(g.weight), float64(g.own())
-	return max(
+	return max(weight/float64(s.options.hugeBytes),
 		min(weight/float64(s.target), blocks/minGenerationBlocks),
 		min(weight/float64(heavyGenerationFactor*s.options.GenerationBytes), blocks/minHeavyGenerationBlocks))
 }
@@ -31,7 +31,8 @@ func (s *Store) rotateIfFull() error {
 	select {
 	case <-s.checkpointing:
 	default:
-		if full.weight < stallGenerationFactor*s.options.GenerationBytes || full.own() <= minHeavyGenerationBlocks {
+		stalls := full.weight >= stallGenerationFactor*s.options.GenerationBytes && full.own() > minHeavyGenerationBlocks
+		if !stalls && full.weight < s.options.hugeBytes {
 			return nil
 		}
 		<-s.checkpointing

@@ -14,7 +14,7 @@ const (
 	// large, unless it reaches heavyGenerationFactor times its usual weight.
 	minGenerationBlocks   = 8
 	heavyGenerationFactor = 6
-	// minHeavyGenerationBlocks lets a call that takes the least time settle in memory, whatever the weight.
+	// minHeavyGenerationBlocks lets a call that takes the least time settle in memory.
 	minHeavyGenerationBlocks = 2
 
 	// checkpointFullness is how full the active generation is when the one before is checkpointed.
@@ -24,6 +24,9 @@ const (
 	// stallGenerationFactor is the weight, in usual generations, at which Commit waits for the last
 	// checkpoint instead of using more memory. Only a disk slower than the blocks gets there.
 	stallGenerationFactor = 12
+
+	// hugeBytes is the weight that ends a generation, and waits for the last checkpoint, however few blocks it has.
+	hugeBytes = 192 << 20
 
 	// writeOverheadBytes and blockOverheadBytes weigh the index beside the data. The second also
 	// ends the generations of a ledger whose blocks are empty.

@@ -19,6 +19,7 @@ func Open(path string, options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.GenerationBytes = cmp.Or(options.GenerationBytes, defaultGenerationBytes)
 	options.onceBytes = cmp.Or(options.onceBytes, onceBytes)
+	options.hugeBytes = cmp.Or(options.hugeBytes, hugeBytes)
 	options.journalBytes = cmp.Or(options.journalBytes, journalBytes)
 	options.siblingLogBytes = cmp.Or(options.siblingLogBytes, siblingLogBytes)
 	dir := directory{options.FS, path}

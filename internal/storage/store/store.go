@@ -52,7 +52,7 @@ type Options struct {
 
 	// These are set by tests.
 	runBytes, journalBytes, siblingLogBytes int64
-	onceBytes                               int
+	onceBytes, hugeBytes                    int
 }
 
 // Store is one open data directory.
