@@ -36,6 +36,7 @@ func TestTheChartSetsAProxyAndKeepsInnerAddressesInside(t *testing.T) {
 	}
 	const memory = container + `env[?(@.name=="GOMEMLIMIT")].valueFrom.resourceFieldRef.resource}`
 	expect("statefulset port-gateway0", memory, "requests.memory")
+	expect("statefulset port-relay-0", memory, "requests.memory")
 	c.run(helm + "proxy.secretName=proxy,gateway.resources.limits.memory=2Gi")
 	expect("statefulset port-gateway0", memory, "limits.memory")
 	expect("statefulset port-node1", container+"env[1].valueFrom.secretKeyRef.name}", "proxy")

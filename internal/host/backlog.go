@@ -75,6 +75,9 @@ func (s service) readRoute(
 	if err != nil {
 		return nil, err
 	}
+	if room := request.GetRoomBytes(); room != 0 {
+		allowed = int(min(room, uint64(allowed)))
+	}
 	select {
 	case s.building <- struct{}{}:
 	case <-ctx.Done():

@@ -26,6 +26,22 @@ func TestTheFirstReadOfABacklogIsShort_R13(t *testing.T) {
 	}
 }
 
+func TestAReadBringsWhatItsRelayHasRoomForAndASegmentAtLeast_R13(t *testing.T) {
+	f := newFixture(t)
+	const callBytes = 20 << 10
+	for range 3 {
+		f.submit(1, callBytes)
+		f.Step()
+	}
+	for room, calls := range map[uint64]int{1: 1, 2*callBytes + callBytes/2: 2} {
+		response, err := f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName, RoomBytes: room})
+		f.must(err)
+		if size := len(bytes.Join(response.GetDeliveries(), nil)); size/callBytes != calls {
+			t.Errorf("with room for %d bytes it brought %d", room, size)
+		}
+	}
+}
+
 func (f *fixture) readTails(relay *ledger.Client, routes ...*ledgerv1.ReadRouteRequest) (counts []int) {
 	f.must(relay.ReadTails(f.ctx, routes, func(_ int, tail [][]byte) { counts = append(counts, len(tail)) }))
 	return counts

@@ -109,12 +109,15 @@ func (l *link) request(ctx context.Context, ask func(context.Context) error) err
 func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
 	var deliveries [][]byte
 	if status := t.status(); status.Failures == 0 && status.Head <= after+tailSegments {
-		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
+		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{
+			Peer: t.destination.name, After: after, RoomBytes: uint64(t.relay.memory.share()),
+		})
 	}
 	if len(deliveries) == 0 {
 		if err := t.source.request(ctx, func(ctx context.Context) error {
 			response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
 				Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),
+				RoomBytes: uint64(t.relay.memory.share()),
 			})
 			deliveries = response.GetDeliveries()
 			return err

@@ -57,6 +57,8 @@ type mockLedger struct {
 	holds bool
 	// onlyTails makes it fail each ReadRoute.
 	onlyTails bool
+	// rooms are those that its reads have stated.
+	rooms []uint64
 }
 
 type mockStream struct {
@@ -358,6 +360,7 @@ func (l *mockLedger) readRoute(
 ) (*ledgerv1.ReadRouteResponse, error) {
 	response := &ledgerv1.ReadRouteResponse{}
 	return response, l.read(ctx, func() {
+		l.rooms = append(l.rooms, request.GetRoomBytes())
 		if response.Head = l.head(request.GetPeer()); nodeOf(ctx).lie != nil {
 			return
 		}

@@ -26,6 +26,9 @@ const networkName = "test"
 
 // network is mock ledgers and real relays, in one process, over TLS.
 type network struct {
+	// memoryBytes is each relay's.
+	memoryBytes int
+
 	t         *testing.T
 	logger    *slog.Logger
 	verifiers *route.Verifiers
@@ -95,7 +98,7 @@ func (n *network) start(name string) *runningRelay {
 	config := relay.Config{
 		Network: networkName, Name: name, Key: key, Verifiers: n.verifiers,
 		Ready: func() { close(ready) }, Topology: n.topology(), Changes: r.changes,
-		Logger: n.logger.With("relay", name), Metrics: r.metrics,
+		Logger: n.logger.With("relay", name), Metrics: r.metrics, MemoryBytes: n.memoryBytes,
 	}
 	n.running.Go(func() {
 		defer close(stopped)

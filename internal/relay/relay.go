@@ -49,7 +49,9 @@ type Config struct {
 	Ready func()
 	// Carrying, if set, is told from then on whether the relay reaches two ledgers, whenever that changes.
 	Carrying func(bool)
-	Logger   *slog.Logger
+	// MemoryBytes, if set, is what the process may take.
+	MemoryBytes int
+	Logger      *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -67,6 +69,7 @@ type relay struct {
 	// trouble is raised by a route that fails or does not come level.
 	trouble   wake.Signal
 	strain    strain
+	memory    memory
 	inquiries inquiries
 	carriage  *carriage.Links
 	// lateness is shared by all routes. Its lock is the last that anyone takes.
@@ -105,6 +108,7 @@ func Run(ctx context.Context, config Config) error {
 		config: config, ctx: ctx, start: time.Now(), chores: make(chan func()), trouble: wake.NewSignal(),
 		posts: map[string]*post{}, links: map[string]*link{}, tracks: map[way]*track{},
 	}
+	r.memory.bytes = config.MemoryBytes
 	r.carriage = carriage.NewLinks(config.Key)
 	defer r.carriage.Close()
 	r.view.Store(&view{roster: rank.NewRoster(nil)})

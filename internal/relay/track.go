@@ -44,6 +44,8 @@ type track struct {
 	// fetching is the read that is running, if one is.
 	fetching *fetch
 	carrying bool
+	// needy says that the route is counted among those that share the memory.
+	needy bool
 	// adopting says that the relay has stepped in while off duty, and has yet to be the first to deliver.
 	adopting bool
 	// offeredAt is when a delivery last went into to's queue, and moved is to's count at the last progress.
@@ -103,6 +105,7 @@ func (t *track) advance(event func(now time.Duration)) {
 	t.core.SetAllowance(t.relay.allowance(now))
 	t.core.SetStrain(t.relay.strainOn(now, t.ends))
 	t.core.SetRank(t.source.rank())
+	t.core.SetShare(t.relay.memory.share())
 	t.busyAt = cmp.Or(t.busyAt, now)
 	if event != nil {
 		event(now)
@@ -149,7 +152,7 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.DoubtSource {
 		t.source.doubt()
 	}
-	if fx.Fetch {
+	if t.noteNeed(t.core.NeedsShare()); fx.Fetch {
 		t.startFetch(fx.FetchAfter)
 	}
 	if t.fetching != nil && !t.core.WantsFetch() {
@@ -274,6 +277,7 @@ func (t *track) retire() {
 	t.closed = true
 	t.setTimer(0, 0)
 	t.dropFetch()
+	t.noteNeed(false)
 	if t.from != nil {
 		t.from.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
 	}

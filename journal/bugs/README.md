@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [backlogs-end-a-relay](backlogs-end-a-relay.md): Many routes' backlogs took a relay past the chart's memory.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
@@ -374,6 +375,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-settlement-cannot-be-repeated](large-settlement-cannot-be-repeated.md): A settlement of 3,900 committed deals or more could not be repeated.
 - [large-token-passes-for-a-dead-gateway](large-token-passes-for-a-dead-gateway.md): A token of 22 KB made the command say that no gateway answers.
 - [largest-block-halts-the-ledger-for-good](largest-block-halts-the-ledger-for-good.md): One padded block halted a ledger for good.
+- [largest-writes-end-a-node](largest-writes-end-a-node.md): Handlers' largest writes took a node past the chart's memory.
 - [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
 - [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.

@@ -7,10 +7,12 @@ import (
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/relay"
+	"tidewater.example/ferry/internal/transport/memlimit"
 )
 
 func runRelay(ctx context.Context, p *process) error {
 	headroom.LimitLean()
+	memlimit.Keep()
 	defer threads.Fit()()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -27,8 +29,8 @@ func runRelay(ctx context.Context, p *process) error {
 	})
 	return relay.Run(ctx, relay.Config{
 		Network: p.Network.Name, Name: p.Name, Key: p.PrivateKey,
-		Verifiers: p.Verifiers,
-		Topology:  relay.TopologyOf(p.Network), Changes: changes,
+		Verifiers: p.Verifiers, MemoryBytes: memlimit.Given(),
+		Topology: relay.TopologyOf(p.Network), Changes: changes,
 		Ready: func() { p.Ready(true) }, Carrying: p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
 }

@@ -10,6 +10,9 @@ const Watchers = 2
 // block before the owner's does, and hears of a delivery only when the owner's node has passed it on.
 const NodeSpread = 40 * time.Millisecond
 
+// LeastShareBytes is what a route may take of its relay's memory, however many others there are.
+const LeastShareBytes = 128 << 10
+
 const (
 	// baseWait covers the owner's own work and its share of a busy machine.
 	// Each millisecond here makes a takeover 0.1% likelier to miss a 1 s block.

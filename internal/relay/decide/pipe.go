@@ -24,6 +24,8 @@ type pipe struct {
 	overflowed bool
 	// answered measures the flights that end. It outlasts a reset, which says nothing of the link's speed.
 	answered gauge.Gauge
+	// share, unless it is zero, bounds the flights, and half of what is held.
+	share int
 }
 
 type flight struct {
@@ -31,7 +33,7 @@ type flight struct {
 	bytes int
 }
 
-func (p *pipe) reset() { *p = pipe{answered: p.answered} }
+func (p *pipe) reset() { *p = pipe{answered: p.answered, share: p.share} }
 
 func (p *pipe) idle() bool { return len(p.flights) == 0 }
 
@@ -46,14 +48,29 @@ func (p *pipe) sent(pending uint64) uint64 {
 }
 
 // Window is the bytes that the route needs on their way, by what the destination has lately taken in a round trip.
-func (r *Route) Window() int { return r.pipe.answered.Window(0, maxFlightBytes) }
+func (r *Route) Window() int { return r.pipe.within(1, r.pipe.answered.Window(0, maxFlightBytes)) }
+
+// SetShare reports the route's share of the relay's memory, or zero for plenty.
+func (r *Route) SetShare(bytes int) { r.pipe.share = bytes }
+
+// NeedsShare reports whether the route takes much memory, or is about to.
+func (r *Route) NeedsShare() bool {
+	return r.fetch.open || r.pipe.heldBytes+r.pipe.flightBytes >= LeastShareBytes
+}
+
+func (p *pipe) within(shares, bytes int) int {
+	if p.share == 0 {
+		return bytes
+	}
+	return min(bytes, shares*p.share)
+}
 
 // hasRoom lets large deliveries and long links fill the pipe, but keeps small
 // deliveries on a short link to two at a time: a relay that wakes from a pause
 // then hears the cursor before it has forwarded every stale push.
 func (p *pipe) hasRoom(roundTrips time.Duration, bytes int) bool {
 	window := 2 + int(roundTrips/(5*time.Millisecond)) + p.flightBytes>>16
-	return !p.spoiled && p.flightBytes < bytes && len(p.flights) < window
+	return !p.spoiled && p.flightBytes < p.within(1, bytes) && len(p.flights) < window
 }
 
 // hold keeps a parcel. Past the limits it drops the latest, which are needed last.
@@ -64,7 +81,7 @@ func (p *pipe) hold(parcel Parcel) {
 	}
 	p.held = slices.Insert(p.held, at, parcel)
 	p.heldBytes += len(parcel.Bytes)
-	room := p.answered.Window(leastHeldBytes, maxFlightBytes)
+	room := p.within(2, p.answered.Window(leastHeldBytes, maxFlightBytes))
 	for len(p.held) > 1 && (p.heldBytes > room || len(p.held) > maxHeldParcels) {
 		p.drop(len(p.held) - 1)
 		p.overflowed = true

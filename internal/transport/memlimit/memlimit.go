@@ -19,6 +19,9 @@ import (
 // the kernel's buffers.
 const keptPercent, runtimePercent, brakePercent = 55, 72, 75
 
+// leastRestBytes is that rest, where the limit is small.
+const leastRestBytes = 96 << 20
+
 var (
 	given = debug.SetMemoryLimit(-1)
 	// kept is the live heap and the stacks, as the last collection left them.
@@ -31,12 +34,20 @@ var (
 // Keep begins to measure, for the rest of the process.
 var Keep = sync.OnceFunc(func() {
 	if given < math.MaxInt64 {
-		debug.SetMemoryLimit(percent(runtimePercent))
+		debug.SetMemoryLimit(max(percent(keptPercent), min(percent(runtimePercent), given-leastRestBytes)))
 		measure(struct{}{})
 	}
 })
 
 func percent(count int64) int64 { return given / 100 * count }
+
+// Given returns the limit, or zero if there is none.
+func Given() int {
+	if given == math.MaxInt64 {
+		return 0
+	}
+	return Part(1, math.MaxInt)
+}
 
 // Part returns one of so many parts of the limit, or most if that is less.
 func Part(parts, most int) int { return int(min(given/int64(parts), int64(most))) }

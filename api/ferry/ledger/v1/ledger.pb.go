@@ -792,7 +792,9 @@ type ReadRouteRequest struct {
 	// The deliveries start after this segment.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The peer's announcement, in case this node lacks its latest key.
-	Announcement  []byte `protobuf:"bytes,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	Announcement []byte `protobuf:"bytes,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// If set, about the most bytes that the relay has room for. It gets a segment whatever its size.
+	RoomBytes     uint64 `protobuf:"varint,4,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +848,13 @@ func (x *ReadRouteRequest) GetAnnouncement() []byte {
 		return x.Announcement
 	}
 	return nil
+}
+
+func (x *ReadRouteRequest) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
 }
 
 type ReadRouteResponse struct {
@@ -4481,11 +4490,13 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
 	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
-	"\tunassured\x18\r \x01(\bR\tunassuredJ\x04\b\f\x10\r\"`\n" +
+	"\tunassured\x18\r \x01(\bR\tunassuredJ\x04\b\f\x10\r\"\x7f\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\"\n" +
-	"\fannouncement\x18\x03 \x01(\fR\fannouncement\"^\n" +
+	"\fannouncement\x18\x03 \x01(\fR\fannouncement\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x04 \x01(\x04R\troomBytes\"^\n" +
 	"\x11ReadRouteResponse\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\fR\n" +

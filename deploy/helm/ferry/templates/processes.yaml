@@ -7,10 +7,10 @@
 {{- $signs := and $isNode (or $signer.image $signer.module $signer.token $signer.pinSecret) }}
 {{- $socket := "/run/ferry-signer/socket" }}
 {{- $env := $signs | empty | ternary list (list (dict "name" "FERRY_VALIDATOR_SIGNER" "value" $socket)) }}
-{{- /* A gateway keeps its tokens within this. */}}
+{{- /* A gateway keeps its tokens within this, and a relay its routes. */}}
 {{- $memory := list }}
 {{- range $kind := list "requests" "limits" }}
-{{- if and (eq $p.role "gateway") (dig $kind "memory" "" ($settings.resources | default dict)) }}
+{{- if and (has $p.role (list "gateway" "relay")) (dig $kind "memory" "" ($settings.resources | default dict)) }}
 {{- $from := dict "resourceFieldRef" (dict "resource" (printf "%s.memory" $kind)) }}
 {{- $memory = list (dict "name" "GOMEMLIMIT" "valueFrom" $from) }}
 {{- end }}
