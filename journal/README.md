@@ -148,6 +148,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [rehearsals](rehearsals.md): keeping a rehearsal from the real ledger, whose keys it has.
 - [operators-words](operators-words.md): what a wrong flag or a small order can still cost, and why.
+- [shared-bucket](shared-bucket.md): why no rule keeps one faulty validator from halting the others through a bucket that they share.
 - [one-reader](one-reader.md): who decides where an archive ends, and what a stranger's copy shows.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
@@ -263,6 +264,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
+- [documents-paths](documents-paths.md): how a document finds a sound relay, and why a peer that hangs holds no place.
 - [documents-trial](documents-trial.md): what an independent trial of documents found, and what held.
 - [store-of-documents](store-of-documents.md): whose a store is, how parts are destroyed with no ledger and no clock, and why folders kept their names.
 - [new-operator](new-operator.md): three members run from the manual alone, through restores, a reseat and a settlement, and what misled.

@@ -31,6 +31,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
 - [backlogs-end-a-relay](backlogs-end-a-relay.md): Many routes' backlogs took a relay past the chart's memory.
+- [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
+- [call-is-saved-with-a-decayed-document](call-is-saved-with-a-decayed-document.md): The first call with a document that had decayed was saved.
 - [call-with-spent-tries-stalls-in-full-blocks](call-with-spent-tries-stalls-in-full-blocks.md): After its fourth try, a call stalled while its vote waited for room.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
@@ -98,6 +100,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
+- [callee-names-its-callers-document](callee-names-its-callers-document.md): Open: a callee can name in its result a document that only its caller has.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-in-line-shut-their-token-out](calls-in-line-shut-their-token-out.md): Calls in line for a dead peer shut their token out.
 - [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
@@ -108,6 +111,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [calls-without-long-places-block-others](calls-without-long-places-block-others.md): Calls that were saved without long places blocked others.
+- [cancel-denies-a-call-in-line](cancel-denies-a-call-in-line.md): `Cancel` said `NOT_FOUND` of a call that left its line into the same block.
 - [cancel-ends-an-overdue-call](cancel-ends-an-overdue-call.md): A cancel ran Abandon again for an overdue call.
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
@@ -129,6 +133,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
 - [cloned-database-keeps-a-survey](cloned-database-keeps-a-survey.md): A cloned database kept another service's survey.
 - [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
+- [call-stalls-while-its-gateway-reads-it](call-stalls-while-its-gateway-reads-it.md): A sound call stalled behind a stalled one, if the gateway's next read was slow.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
 - [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
@@ -176,6 +181,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [dead-ledger-takes-all-summonses](dead-ledger-takes-all-summonses.md): One dead peer took every summons.
 - [dead-leg-holds-up-a-sound-pair](dead-leg-holds-up-a-sound-pair.md): A deal with a dead leg held up calls to a sound ledger.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [dead-peer-holds-back-a-batch](dead-peer-holds-back-a-batch.md): A `CallBatch` got no answer for 30 s if one of its calls stood in line.
 - [dead-peers-lines-fill-the-share](dead-peers-lines-fill-the-share.md): The lines for dead peers filled a service's share.
 - [dead-tables-keep-a-disk-at-its-reserve](dead-tables-keep-a-disk-at-its-reserve.md): Replaced records kept an idle node refusing calls for lack of disk.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
@@ -231,6 +237,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [endorsement-outlives-its-subject](endorsement-outlives-its-subject.md): An endorsement admitted a retired member, or a replaced record key.
 - [erasure-beats-a-call-that-waits-for-room](erasure-beats-a-call-that-waits-for-room.md): An erasure fails a call that waits for room for the same document.
 - [erasure-misses-a-document-with-no-head](erasure-misses-a-document-with-no-head.md): An erasure left the content of a document whose head was lost.
+- [erasure-misses-parts-with-no-record](erasure-misses-parts-with-no-record.md): Open: an erasure misses parts that a backup has with no head and no record.
 - [error-inside-a-200-passes-for-an-empty-listing](error-inside-a-200-passes-for-an-empty-listing.md): An error inside a 200 passed for an empty listing, so a recovery stopped nobody.
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
@@ -329,6 +336,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
+- [hung-standby-holds-its-pair-until-the-deadline](hung-standby-holds-its-pair-until-the-deadline.md): A call that hung at a standby never stalled, and a standby that waited was taken for absent.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
 - [idle-chain-ignores-its-upgrade](idle-chain-ignores-its-upgrade.md): An idle Cosmos chain ignored its upgrade.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
@@ -369,6 +377,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
 - [large-manifest-cannot-be-read](large-manifest-cannot-be-read.md): A span's manifest of over 32 MiB was written, and then counted as damaged.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
+- [large-result-holds-a-webhooks-pair](large-result-holds-a-webhooks-pair.md): An outcome that gets 413 holds up its pair. This is open.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
@@ -395,6 +404,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
 - [liars-legs-expire-deals-between-honest-ledgers](liars-legs-expire-deals-between-honest-ledgers.md): A liar's legs made deals between honest ledgers expire.
+- [line-hides-the-ledgers-answer](line-hides-the-ledgers-answer.md): A call to a peer that was down and suspended got `BACKPRESSURE` for ever.
 - [lines-with-deals-never-drain](lines-with-deals-never-drain.md): Lines that shared deals never drained.
 - [listing-misses-settled-call](listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-a-deals-other-legs](listing-omits-a-deals-other-legs.md): A source's listing left out a deal's later legs.
@@ -433,6 +443,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
+- [many-hung-members-stop-others-documents](many-hung-members-stop-others-documents.md): Several members that hung still stopped documents between others.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -482,6 +493,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
+- [node-that-is-back-misses-a-move](node-that-is-back-misses-a-move.md): A node that came back during a move stayed on the old bucket for ten minutes.
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
@@ -499,6 +511,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
 - [old-stray-holds-a-plain-restart](old-stray-holds-a-plain-restart.md): An old stray made a plain restart wait for its backlog.
+- [old-survivor-cannot-settle](old-survivor-cannot-settle.md): A survivor on 0.7.0 could not settle with a ledger under rules 8 if a result had a document.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-backup-brings-erased-content-back](older-backup-brings-erased-content-back.md): A backup from 0.7.0 brought erased content back for a day.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
@@ -533,6 +546,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
 - [one-peers-runaways-shut-others-out](one-peers-runaways-shut-others-out.md): One peer's runaways shut a module's other peers out.
+- [one-proposer-ends-the-doubt](one-proposer-ends-the-doubt.md): One proposer could give an unheard peer's index again, and `proceed` on two nodes of four did not end the doubt.
 - [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
@@ -567,6 +581,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
+- [parts-have-a-fixed-time](parts-have-a-fixed-time.md): A part had a fixed time, and a fixed wait, however well the link to the store was moving.
 - [passed-over-payment-is-spent-again](passed-over-payment-is-spent-again.md): After `ferry.pass_over`, a new call could spend what the failing event had paid.
 - [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
@@ -646,6 +661,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-login-is-not-renewed](refused-login-is-not-renewed.md): A client kept a token or certificate that its gateway had refused.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [refused-webhook-start-voids-live-votes](refused-webhook-start-voids-live-votes.md): A webhook's refused start voided a live copy's votes.
+- [rehearsal-blames-the-bucket](rehearsal-blames-the-bucket.md): A rehearsal's second machine said that the real bucket lacked objects.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rehearsals-record-reaches-the-real-members](rehearsals-record-reaches-the-real-members.md): A rehearsal's record reached the real members.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.
@@ -655,6 +671,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
 - [relay-shuns-the-only-node-in-reach](relay-shuns-the-only-node-in-reach.md): A relay shunned the only node in reach.
 - [relay-talks-peer-back-to-retired-key](relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
+- [relay-that-trickles-a-document-is-kept](relay-that-trickles-a-document-is-kept.md): A relay that trickled a document was never replaced.
+- [relays-are-never-summoned-for-a-document](relays-are-never-summoned-for-a-document.md): Sound relays were never summoned for a document.
 - [relays-shun-sound-adapters](relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
@@ -699,6 +717,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
 - [rest-outlasts-a-call-whose-delivery-was-lost](rest-outlasts-a-call-whose-delivery-was-lost.md): A rest outlasted a call whose delivery was lost.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
+- [restart-ends-a-doubt](restart-ends-a-doubt.md): A restart or a rotation ended a cold start's doubt, and an executed call was denied.
 - [restart-forgets-a-peers-lead](restart-forgets-a-peers-lead.md): A restart made a node forget that a peer's clock was ahead.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
@@ -775,6 +794,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
 - [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
+- [run-with-documents-is-over-4-mib](run-with-documents-is-over-4-mib.md): A run of offers with documents was over 4 MiB.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
 - [same-order-takes-longer-data](same-order-takes-longer-data.md): An order was carried out again on longer data.
@@ -893,11 +913,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
+- [store-outage-stalls-slow-votes](store-outage-stalls-slow-votes.md): While the store was down, a worker's slow votes on other pairs all stalled.
 - [store-was-probed-only-once](store-was-probed-only-once.md): A store that stopped heeding conditions was never probed again.
 - [stopped-validators-last-copy-spoils-the-bucket](stopped-validators-last-copy-spoils-the-bucket.md): The last copies of stopped validators passed for a second history.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stray-vote-spoils-a-batch](stray-vote-spoils-a-batch.md): One worker's stray vote failed other tokens' calls.
+- [stream-spins-on-a-call-that-awaits-its-document](stream-spins-on-a-call-that-awaits-its-document.md): A stream read one pair without pause until a document came.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
@@ -931,6 +953,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
 - [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
+- [transfer-with-no-head-is-barred](transfer-with-no-head-is-barred.md): A transfer whose gateway crashed between its last two writes was barred.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved runs again only after the replay, which is still open.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.

@@ -109,10 +109,14 @@ type Config struct {
 	Sightings sighting.Config
 	// Placement, if set, is told once the ledger is bound to its bucket.
 	Placement host.Placement
+	// HasMoved, if set, is told of each later edition of the archive that another node claims to have.
+	HasMoved func(edition uint64)
 	// OffLoopback, if set, says whether any node has another address than loopback.
 	OffLoopback *live.Value[bool]
 	// Sources are asked for later blocks at the start.
 	Sources hindsight.Sources
+	// Refill, if set, makes data for an empty node from the archive. It leaves the node's own alone.
+	Refill func(context.Context, Refill) error
 	// IsAbsent, if set, says whether the operator has named a node that block 1 is not to wait for.
 	IsAbsent func(name string) bool
 	// Origin is what the machine knows of the validators. Without it, the node starts from those of the Genesis.
