@@ -51,6 +51,8 @@ type Env struct {
 	// Limits bounds the runs of slow services. It too comes from the proposer. It has the limit of each service's
 	// queued work, in the registry's order, and then likewise of each Send.
 	Limits []Limit
+	// Rests come from the proposer too.
+	Rests []Rest
 	// Orders are the admin's, to skip calls (R23). Any bytes are safe.
 	Orders []byte
 	// PassedOver names the peers whose deliveries the proposer has seen wait for room (R8). Any names are safe.
@@ -68,6 +70,8 @@ type Env struct {
 	RanOutside func() bool
 	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
+	// Account, if set, is filled in by the time of AfterHandlers. It needs Effects.
+	Account *Account
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
 }
@@ -116,6 +120,7 @@ type Block struct {
 	// turnOf has the routes of the pair whose head is being tried, or nil.
 	turnOf   *peerRoutes
 	skipping skipping
+	rests    []Rest
 	retries  retries
 	backlogs backlogs
 	granting granting
@@ -138,8 +143,7 @@ type Block struct {
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
 	// that operations made beside their own.
 	produced, sendsWrote int
-	// writeParts bytes of handlers' writes count as one in those.
-	writeParts int
+	writing              writing
 	// worked counts the steps of queued work that were taken before End.
 	worked int
 	// appointmentTurns is how many more steps may go to timers and abandoned calls.
@@ -171,13 +175,14 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptVersions()
 	block.adoptModules()
 	block.adoptPace()
-	block.writeParts = block.findWriteParts()
+	block.writing = block.newWriting()
 	block.readClock()
 	block.noteDoubt(lastRules)
 	block.noteMarksBegin(lastRules)
 	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
+	block.readRests()
 	block.readUnheard()
 	block.agenda = block.readAgenda()
 	block.retries.lead = block.retriesLead()

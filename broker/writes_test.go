@@ -10,7 +10,8 @@ import (
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-// A node has about four blocks' writes in memory, and the chart gives it 2 GiB.
+// A node has about four blocks' writes in memory, and the chart gives it 2 GiB. Rules 7 count one key's writes as
+// they do many keys', so one spares the test that memory.
 func TestR9UnderRules7ABlocksWritesFitANode(t *testing.T) {
 	value := make([]byte, broker.MaxWrittenBytes-100)
 	write := func(ctx contract.Context, _ contract.Call) ([]byte, error) {

@@ -5,7 +5,7 @@ A tester had read that such a block can also outgrow the 512 MiB that one node c
 
 **Cause.** Writes count for an eighth toward a block's bytes, so queued work could write 256 MiB by default and 768 at most, and `Send` handlers as much again. The store kept two blocks in each of two generations whatever their size, and more while a checkpoint ran.
 
-**Fix.** Under rules 8 writes count for so much that each kind of handler writes 96 MiB in a block: a third at the default, and in full at 96. Under any rules, a generation of 192 MiB ends however few blocks it has, and waits for the last checkpoint.
+**Fix.** Under rules 8 writes count for so much that each kind of handler writes 96 MiB in a block: a third at the default, and in full at 96. What replaces a large value of the same block takes no more memory, and still counts for an eighth. My first version left that out, and three tests of the broker, whose contract rewrites one growing value, got fewer calls in a block. Under any rules, a generation of 192 MiB ends however few blocks it has, and waits for the last checkpoint.
 
 | Peak MiB of the node, one run each | Before | After |
 |---|---|---|
@@ -14,6 +14,6 @@ A tester had read that such a block can also outgrow the 512 MiB that one node c
 
 The same trial ended no process with the largest logs, results and handlers' calls. [A relay's backlogs](backlogs-end-a-relay.md) were the other find.
 
-**Cost.** At the default, a contract that writes much gets three eighths of the runs that it had in a block. Under rules 7, a ledger with a `block_mib` well above the default can still make such blocks.
+**Cost.** At the default, a contract that writes much to different keys gets three eighths of the runs that it had in a block. Under rules 7, a ledger with a `block_mib` well above the default can still make such blocks.
 
 **Tests.** The story `largest writes` in `broker/golden`, and `TestHugeBlocksStayInMemoryTwoAtATime`.

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -47,7 +48,8 @@ func (p *Packet) Kind() string {
 		names := strings.Fields("forward received missed again fetch body forward clock lag ping copying following")
 		return names[p.Raw[0]-1]
 	case p.Raw[0] != voteMessage:
-		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo")
+		names := strings.Fields("report draft proposal vote decision signature attestation ask collect probe echo " +
+			"result")
 		return names[p.Raw[0]-1]
 	case p.vote().Type == cmtproto.PrevoteType:
 		return "prevote"
@@ -152,3 +154,11 @@ func (f Forger) DropLimits(p *Packet) bool {
 		return had
 	})
 }
+
+// HideResults makes a report that of a node which tells of no results, as one of 0.7.0 does.
+func (p *Packet) HideResults() {
+	p.setBody(bytes.Replace(p.message().body, []byte(`"compares":true`), []byte(`"compares":false`), 1))
+}
+
+// MostOutvoted is mostOutvoted.
+const MostOutvoted = mostOutvoted

@@ -13,8 +13,8 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// A suspect is a call whose handler has hung in an undecided block, or has ended the process. Its kind of work rests:
-// this node proposes no run of it, and votes against a block that reaches the call. So the other services go on, and
+// A suspect is a call whose handler has hung in an undecided block, has ended the process or is blamed. Its pair rests:
+// this node proposes no run there, and votes against a block that reaches the call. So the other pairs go on, and
 // no verdict changes. No rest ends on a timer, which would bring the halt back. See journal/resting.md.
 
 const (
@@ -45,14 +45,51 @@ func (h *Watcher) recallSuspects() {
 	case len(noted) != 1:
 		h.waryUntil = waryFor
 	case !names(h.suspects, noted[0].Call):
-		h.suspects = append(h.suspects[max(0, len(h.suspects)+1-limit.BlockOrders):], noted[0])
-		h.writeSuspects()
+		h.suspect(noted[0])
 	}
 	h.eraseNote()
 	for _, suspect := range h.suspects {
-		h.logger.Error("a handler has hung or ended this node's process, so the node quarantines its service",
-			"handler", suspect.String())
+		h.logQuarantine(suspect)
 	}
+}
+
+func (h *Watcher) suspect(suspect broker.Suspect) {
+	h.suspects = append(h.suspects[max(0, len(h.suspects)+1-limit.BlockOrders):], suspect)
+	h.writeSuspects()
+}
+
+func (h *Watcher) logQuarantine(suspect broker.Suspect) {
+	why := "a handler has hung or ended this node's process"
+	if suspect.Differs {
+		why = "a handler is not deterministic, or differs between the validators' programs"
+	}
+	h.logger.Error(why+", so the node quarantines its pair", "handler", suspect.String())
+}
+
+// Blame makes a suspect of a run that did something else on another validator. It does no harm to run it
+// again, so the node still tries a block that reaches it.
+func (h *Watcher) Blame(run broker.Suspect) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if run.Differs = true; !names(h.suspects, run.Call) {
+		h.suspect(run)
+		h.logQuarantine(run)
+	}
+}
+
+type retry struct {
+	attempt *Attempt
+	call    skip.Call
+}
+
+// acquitRetried follows a decided block, and forgets the blamed suspects that it has run.
+func (h *Watcher) acquitRetried() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, r := range h.retried {
+		h.acquit(func(suspect broker.Suspect) bool { return suspect.Call == r.call && r.attempt.Needed.Load() })
+	}
+	h.retried = nil
 }
 
 // write need not sync, since suspects are to outlast only the process.
@@ -65,8 +102,11 @@ func (h *Watcher) write(name string, suspects ...broker.Suspect) error {
 }
 
 func (h *Watcher) writeSuspects() {
+	if h.process.Dir == "" {
+		return
+	}
 	if err := h.write(suspectsFile, h.suspects...); err != nil {
-		h.logger.Warn("cannot record which services are quarantined", "error", err)
+		h.logger.Warn("cannot record which pairs are quarantined", "error", err)
 	}
 }
 
@@ -81,7 +121,7 @@ func (h *Watcher) acquit(harmless func(broker.Suspect) bool) {
 		if !harmless(suspect) {
 			return false
 		}
-		h.logger.Info("the node no longer quarantines a service on this call's account", "handler", suspect.String())
+		h.logger.Info("the node no longer quarantines a pair on this call's account", "handler", suspect.String())
 		return true
 	})
 	if len(h.suspects) < before {
@@ -101,22 +141,13 @@ func (h *Watcher) acquitOrdered(height uint64) {
 	h.Acquit(func(suspect broker.Suspect) bool { return h.orders.against(suspect.Call, height) })
 }
 
-// Released reports whether the next block would skip a call, and nothing here holds up its kind of work.
+// Released reports whether the next block would skip a call, and nothing here holds it up.
 func (h *Watcher) Released(call skip.Call) bool {
 	_, published := h.latest()
 	h.acquitOrdered(published + 1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.orders.against(call, published+1) && h.looks < warnAfterLooks && !h.rests(workOf(call))
-}
-
-func workOf(call skip.Call) broker.Work {
-	return broker.Work{Service: call.Service(), Send: call.ByKey()}
-}
-
-// rests needs the lock.
-func (h *Watcher) rests(work broker.Work) bool {
-	return slices.ContainsFunc(h.suspects, func(suspect broker.Suspect) bool { return work == workOf(suspect.Call) })
+	return h.orders.against(call, published+1) && h.looks < warnAfterLooks && !h.holdsUp(call)
 }
 
 // hasHung reports whether the run in hand should become a suspect. It needs the lock.
@@ -128,17 +159,17 @@ func (h *Watcher) hasHung() bool {
 	return h.optional() && h.noted && !h.parked && h.seen() >= patience
 }
 
-// Suspect returns the unsigned order that would end the oldest rest, if there is one.
-func (h *Watcher) Suspect() (skip.Order, bool) {
+// Suspect returns the oldest, if there is one, with the unsigned order that would end its rest.
+func (h *Watcher) Suspect() (broker.Suspect, bool) {
 	_, published := h.latest()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.suspects) == 0 {
-		return skip.Order{}, false
+		return broker.Suspect{}, false
 	}
 	// An order reaches only so far. Its height follows the ledger's in long strides, so that the nodes name the same.
 	const stride = skip.Reach / 4
-	order := h.suspects[0].Order
-	order.Height = max(order.Height, published-published%stride)
-	return order, true
+	oldest := h.suspects[0]
+	oldest.Height = max(oldest.Height, published-published%stride)
+	return oldest, true
 }
