@@ -1,6 +1,10 @@
 package broker
 
-import "tidewater.example/ferry/internal/wire/registry"
+import (
+	"strings"
+
+	"tidewater.example/ferry/internal/wire/registry"
+)
 
 const (
 	// Handlers' writes count toward a block's bytes for one part in writeParts.
@@ -39,7 +43,7 @@ func (w *writing) count(run *handlerContext, bytes int) int {
 		if w.largest == nil {
 			w.largest = map[serviceKey]int{}
 		}
-		key := serviceKey{run.service, write.key}
+		key := serviceKey{run.service, strings.Clone(write.key)}
 		before := w.largest[key]
 		replacing, w.largest[key] = replacing+min(before, len(write.value)), max(before, len(write.value))
 	}
