@@ -31,8 +31,8 @@ func (s *Store) rotateIfFull() error {
 	select {
 	case <-s.checkpointing:
 	default:
-		stalls := full.weight >= stallGenerationFactor*s.options.GenerationBytes && full.own() > minHeavyGenerationBlocks
-		if !stalls && full.weight < s.options.hugeBytes {
+		heavy := full.weight >= stallGenerationFactor*s.options.GenerationBytes
+		if (!heavy || full.own() <= minHeavyGenerationBlocks) && full.weight < s.options.hugeBytes {
 			return nil
 		}
 		<-s.checkpointing
