@@ -10,6 +10,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // deskOn starts the release's processes with a worker's service, customs/desk.
@@ -24,9 +25,31 @@ func deskOn(t *testing.T, released, stallLimit string) (n *upgrading, port, cust
 	return n, apps.Client("port"), apps.Client("customs")
 }
 
+// watchHiccups calls a contract by way of a gateway. It returns when such a call was last seen to be taking so long.
+// The release blames a worker for that time, so what follows one says nothing of the worker.
+func watchHiccups(ctx context.Context, tasks *sync.WaitGroup, c *client.Client, long time.Duration) func() time.Time {
+	var began, last atomic.Int64
+	look := func() time.Time {
+		if at := began.Load(); at > 0 && time.Since(time.Unix(0, at)) > long {
+			last.Store(time.Now().UnixNano())
+		}
+		return time.Unix(0, last.Load())
+	}
+	tasks.Go(func() {
+		for ctx.Err() == nil {
+			began.Store(time.Now().UnixNano())
+			wake.Sleep(ctx, long/10)
+			_, _ = c.Call(ctx, client.Call{From: "echo", To: "port/echo"}) // Only its time matters.
+			look()
+		}
+	})
+	return look
+}
+
 func hangAVoteBesideIt(t *testing.T, released string) {
 	t.Parallel()
-	n, port, customs := deskOn(t, released, "3s")
+	const stallLimit = 3 * time.Second
+	n, port, customs := deskOn(t, released, stallLimit.String())
 	var working sync.WaitGroup
 	defer working.Wait()
 	hanging, finish := context.WithCancel(n.ctx)
@@ -48,10 +71,16 @@ func hangAVoteBesideIt(t *testing.T, released string) {
 		_, err := port.Call(n.ctx, call)
 		return err == nil && begun.Load()
 	})
-	next, err := port.Call(n.ctx, call)
-	n.Must(err)
-	if next.Reason == ferryv1.Reason_REASON_STALLED {
-		t.Errorf("call %d has stalled, though Vote never had it", next.Index)
+	hiccup := watchHiccups(hanging, &working, customs, stallLimit/3)
+	for {
+		next, err := port.Call(n.ctx, call)
+		n.Must(err)
+		if next.Reason != ferryv1.Reason_REASON_STALLED {
+			return
+		} else if time.Since(hiccup()) > stallLimit {
+			t.Fatalf("call %d has stalled, though Vote never had it", next.Index)
+		}
+		t.Logf("call %d has stalled after a hiccup", next.Index)
 	}
 }
 
@@ -96,10 +125,11 @@ func hangASharedCopyBesideIt(t *testing.T, released string) {
 	_, err := port.Call(ctx, client.Call{From: "echo", To: "customs/desk"})
 	n.Must(err)
 	join(func() { <-ctx.Done() })
+	hiccup := watchHiccups(ctx, &working, customs, stallLimit/6)
 	for began, sound := time.Now(), time.Now(); time.Since(began) < 2*time.Minute; {
 		if allRun() {
 			sound = time.Now()
-		} else if time.Since(sound) > 2*stallLimit {
+		} else if min(time.Since(sound), time.Since(hiccup())) > 2*stallLimit {
 			t.Fatalf("calls have expired for %v beside a sound copy", time.Since(sound))
 		}
 	}
