@@ -299,6 +299,26 @@ func TestA4AServicesOwnCopyDoesNotStandInForAResultsDocument(t *testing.T) {
 	o.expectWants(o.all[2], bill)
 }
 
+// A ledger that is put back forgets erasures that its store has done.
+func TestA4ACallbackDoesNotWaitForADocumentThatTheStoreHasErased(t *testing.T) {
+	var got error
+	o := newOfficesUnder(t, 0, map[string]contract.Contract{"desk": {
+		Callback: func(ctx contract.Context, outcome contract.Outcome) error {
+			_, got = ctx.Send(contract.Request{To: txn.AddressOf("bank/echo"), Attachments: outcome.Attachments})
+			if errors.Is(got, contract.ErrNotReady) {
+				return got
+			}
+			return nil
+		},
+	}}, nil)
+	o.ask("desk", o.customs, bill)
+	erased := txn.Op{Kind: txn.Document, Action: txn.Tombstoned, Service: "desk", Index: wantsOf(o.port)[0].Number}
+	o.expect(o.port, erased, event.Done)
+	if o.exchange(); !errors.Is(got, contract.ErrNoDocument) {
+		t.Errorf("the Callback gets %v", got)
+	}
+}
+
 func TestA5NoPeriodEndsWhileAResultsOutcomeWaits(t *testing.T) {
 	waits := true
 	o := forwarding(t, &waits)

@@ -196,7 +196,7 @@ func (h *handlerContext) refsOf(attachments []contract.Attachment) (refs documen
 			c := h.block.copyOf(h.service, refs[i].ID)
 			switch refs[i].Size = c.size; {
 			case c.erasure > 0:
-			case unshown.Has(c.id) && h.stepping.routes.gone():
+			case unshown.Has(c.id) && (c.wants == 0 || h.stepping.routes.gone()): // It will never be shown.
 				err = contract.ErrNoDocument
 			case unshown.Has(c.id) || c.size == 0 && c.wants > 0:
 				err = fmt.Errorf("%w: %s", contract.ErrNotReady, codeNoDocument)

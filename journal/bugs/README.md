@@ -101,6 +101,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-waits-in-line-past-its-timeout](call-waits-in-line-past-its-timeout.md): A call waited in line past its timeout.
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
+- [callback-waits-for-an-erased-document](callback-waits-for-an-erased-document.md): After a restore, a Callback waited for good for a document that the store had erased.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [callee-names-its-callers-document](callee-names-its-callers-document.md): Open: a callee can name in its result a document that only its caller has.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
