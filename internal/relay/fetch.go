@@ -109,7 +109,9 @@ func (l *link) request(ctx context.Context, ask func(context.Context) error) err
 func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
 	var deliveries [][]byte
 	if status := t.status(); status.Failures == 0 && status.Head <= after+tailSegments {
-		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
+		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{
+			Peer: t.destination.name, After: after, RoomBytes: uint64(t.relay.memory.share()),
+		})
 	}
 	if len(deliveries) == 0 {
 		response, err := t.readAlone(ctx, after)
@@ -135,6 +137,7 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 func (t *track) readAlone(ctx context.Context, after uint64) (response *ledgerv1.ReadRouteResponse, err error) {
 	request := &ledgerv1.ReadRouteRequest{
 		Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(), TrustRoot: t.unmetRoot(),
+		RoomBytes: uint64(t.relay.memory.share()),
 	}
 	ask := func(ctx context.Context) (err error) {
 		response, err = t.source.client.ReadRoute(ctx, request)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,8 +72,11 @@ func TestAStoreKeepsToItsShareOfFewDescriptors(t *testing.T) {
 	if tables := s.tables.db.Metrics().Total().TablesCount; tables < descriptors/2 {
 		t.Fatalf("the state has only %d tables", tables)
 	}
-	if open := disk.open.Load(); open > descriptors*3/8 {
-		t.Errorf("%d files are open, and the process may have %d", open, descriptors)
+	// Pebble closes tables in the background.
+	for began := time.Now(); disk.open.Load() > descriptors*3/8; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%d files are open, and the process may have %d", disk.open.Load(), descriptors)
+		}
 	}
 }
 

@@ -793,10 +793,12 @@ type ReadRouteRequest struct {
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The peer's announcement, in case this node lacks its latest key.
 	Announcement []byte `protobuf:"bytes,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// If set, about the most bytes that the relay has room for. It gets a segment whatever its size.
+	RoomBytes uint64 `protobuf:"varint,4,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	// The peer's answer to Rotations, for the `unproved_since` of the last read.
-	Rotations [][]byte `protobuf:"bytes,4,rep,name=rotations,proto3" json:"rotations,omitempty"`
+	Rotations [][]byte `protobuf:"bytes,5,rep,name=rotations,proto3" json:"rotations,omitempty"`
 	// The encoded root by which the peer checks this ledger, if it does not attest the first of these segments.
-	TrustRoot     []byte `protobuf:"bytes,5,opt,name=trust_root,json=trustRoot,proto3" json:"trust_root,omitempty"`
+	TrustRoot     []byte `protobuf:"bytes,6,opt,name=trust_root,json=trustRoot,proto3" json:"trust_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +852,13 @@ func (x *ReadRouteRequest) GetAnnouncement() []byte {
 		return x.Announcement
 	}
 	return nil
+}
+
+func (x *ReadRouteRequest) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
 }
 
 func (x *ReadRouteRequest) GetRotations() [][]byte {
@@ -4598,14 +4607,16 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
 	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
-	"\tunassured\x18\r \x01(\bR\tunassuredJ\x04\b\f\x10\r\"\x9d\x01\n" +
+	"\tunassured\x18\r \x01(\bR\tunassuredJ\x04\b\f\x10\r\"\xbc\x01\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\"\n" +
-	"\fannouncement\x18\x03 \x01(\fR\fannouncement\x12\x1c\n" +
-	"\trotations\x18\x04 \x03(\fR\trotations\x12\x1d\n" +
+	"\fannouncement\x18\x03 \x01(\fR\fannouncement\x12\x1d\n" +
 	"\n" +
-	"trust_root\x18\x05 \x01(\fR\ttrustRoot\"\x85\x01\n" +
+	"room_bytes\x18\x04 \x01(\x04R\troomBytes\x12\x1c\n" +
+	"\trotations\x18\x05 \x03(\fR\trotations\x12\x1d\n" +
+	"\n" +
+	"trust_root\x18\x06 \x01(\fR\ttrustRoot\"\x85\x01\n" +
 	"\x11ReadRouteResponse\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\fR\n" +
