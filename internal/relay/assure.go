@@ -79,7 +79,8 @@ func convey(from, to *link, nodes []ledger.Node, challenge []byte) {
 			working.Go(func() {
 				to.relay.withEach(nodes, func(ctx context.Context, client assurer, node ledger.Node) {
 					reply, _ := client.Bring(ctx, request) // A node that still lacks them says so at the next summons.
-					if asked := reply.GetChallenge(); challenge == nil && len(asked) > 0 && len(asked) <= challengeBytes {
+					asked := reply.GetChallenge()
+					if challenge == nil && len(asked) > 0 && len(asked) <= challengeBytes {
 						if _, again := challengers.LoadOrStore(node.Name, true); !again {
 							convey(from, to, []ledger.Node{node}, asked)
 						}

@@ -55,7 +55,9 @@ func (d *doubter) serve(t *testing.T) ledger.Node {
 			t.Error(err)
 		}
 	})
-	return ledger.Node{Name: fmt.Sprint("node", d.challenge), Address: listener.Addr().String(), Key: identity.Public(key)}
+	return ledger.Node{
+		Name: fmt.Sprint("node", d.challenge), Address: listener.Addr().String(), Key: identity.Public(key),
+	}
 }
 
 func TestARelayHasEachNodesChallengeAnsweredOnce(t *testing.T) {

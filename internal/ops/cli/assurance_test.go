@@ -72,7 +72,8 @@ func TestARelayBringsTheWordOfASourceThatTheNodesDoNotReach(t *testing.T) {
 // The route cannot hear of the rotation before the old call, and its root would take two of the three nodes.
 func TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum(t *testing.T) {
 	port := soleMember(t, "--engine", "comet", "--validators", "2")
-	port.Eventually("admin node add port port.node2 "+spareAddress(port)+" --consensus "+spareAddress(port), "record: 1")
+	port.Eventually("admin node add port port.node2 "+spareAddress(port)+" --consensus "+spareAddress(port),
+		"record: 1")
 	bank, approve := joined(t, "bank", rollOf(port), "--engine", "sim")
 	port.Expect(approve, 0)
 	port.Eventually("call port/echo bank/echo", "executed")
