@@ -57,7 +57,7 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 	b, before := h.block, len(h.sends)
 	legs, _ := txn.DecodeLegs(op.Body) // The operation is valid.
 	d := &deal{}
-	d.Source, d.DeadlineMs, d.Terms = b.ownPair(op.Service).From, b.deadlineOf(op), string(op.Terms)
+	d.Source, d.DeadlineMs, d.Terms = b.ownPair(op.Service).From, b.deadlineOf(op, t), string(op.Terms)
 	if !b.settings.features().Has(d.Needs()) {
 		return call, refuse(event.Unsupported, "a deal's terms need rules %d", txn.DealTermsRules)
 	}

@@ -323,7 +323,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	var busy bool
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
-		call, refusal = h.reserve(&op, t)
+		call, refusal = h.reserveOwn(&op, t)
 		busy = refusal.Code == event.Full && !h.metUnheard && b.waitsForList(t) && h.mustNotWait(t.pair)
 	})
 	if busy {

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"fmt"
 
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // A Callback, Rollback, Commit, Abort or Abandon holds up other calls until it succeeds, so it must not wait for a peer
 // that is suspended, frozen or full (R6). It hears of the refusal, and may go another way. If it fails instead, it is
 // run again at once, and that run insists: its calls are saved, and they wait in its place. It cannot insist on a
-// place in a long window. See journal/insisting.md.
+// place in a long window. Under rules 8 a call that could only wait for ever, or for others that may, is saved and
+// rolled back. See journal/insisting.md.
 
 // insistence is a run's part in that.
 type insistence struct {
@@ -40,6 +44,39 @@ func (h *handlerContext) runOwed(p *pair, handler func() error) *failure {
 func (h *handlerContext) balks() bool {
 	h.balked = true
 	return h.insistsFor == nil
+}
+
+// insistsNow is the opposite of balks, for a state on which only rules 8 let a run insist.
+func (h *handlerContext) insistsNow() bool {
+	return h.block.settings.versions.Rules >= registry.GuardedRules && !h.balks()
+}
+
+// refuseClosed returns the refusal of a call to a peer that takes no new ones, if there is one.
+func (h *handlerContext) refuseClosed(r *peerRoutes) event.Result {
+	b := h.block
+	switch closed := b.settings.closed[r.peer.Name]; {
+	// The outcomes of calls to a peer that is gone make no more such calls, or they might never end.
+	case r.gone() && h.insistsNow() && !h.insistsFor.routes.gone():
+	case closed != "" && (b.isParting(r) || h.balks()):
+		return event.Result{Code: event.PeerClosed, Detail: closed}
+	case r.gone():
+		return event.Result{Code: event.PeerClosed, Detail: goneForGood(r)}
+	case r.frozen != "" && h.balks():
+		return event.Result{Code: event.PeerFrozen, Detail: r.peer.Name + " is frozen: " + whyFrozen(r.frozen)}
+	}
+	return event.Result{}
+}
+
+// reserveOwn is reserve for a handler's call. One that it insists on, and whose long window stands still, is saved as
+// expired. Its destination then keeps nothing of it, so it needs no place (L1).
+func (h *handlerContext) reserveOwn(op *txn.Op, t *target) (contract.Call, event.Result) {
+	call, refusal := h.reserve(op, t)
+	if t.standsStill && h.insistsNow() {
+		*t = *h.block.targetOf(op)
+		t.expired = true
+		return h.reserve(op, t)
+	}
+	return call, refusal
 }
 
 // listOverfilledBy returns the pair whose waitlist the handlers of another have taken past its quota, for as long as it

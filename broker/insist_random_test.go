@@ -10,13 +10,11 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // a's handlers insist on calls to b, which is suspended and cut off at random.
 func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
-	var forLongPlace error
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -35,7 +33,6 @@ func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
 					if !u.Long && u.Legs == nil || !strings.HasSuffix(u.err.Error(), "window_full") {
 						t.Fatalf("the handler of %s waits: %v", call, u.err)
 					}
-					forLongPlace = u.err
 				}
 				waiting := f.a.Blocks[len(f.a.Blocks)-1].Stats.Held + f.a.View().Routes()[1].Overdue
 				f.equal(waiting <= uint64(len(failing)), true)
@@ -62,6 +59,11 @@ func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
 				}
 				round(among...)
 			}
+			// One that waits for a long place does so only while its window moves.
+			for range 30 {
+				round(f.without(f.b)...)
+			}
+			f.equal(failing, map[string]unsent{})
 			f.setSuspended(f.a, "b", false)
 			for i := range 160 {
 				if round(f.all...); i%4 == 0 {
@@ -74,5 +76,4 @@ func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
 			}
 		})
 	}
-	openbug.Shows(t, "A third ledger's full long window can hold up a pair's outcomes", forLongPlace)
 }

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -39,11 +41,7 @@ func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
 	}
 	f.wait(time.Hour)
 	f.rounds(10, both...)
-	var wrong error
-	if overdue := both[0].View().Routes()[0].Overdue; overdue > 0 {
-		wrong = fmt.Errorf("%d calls are overdue", overdue)
-	}
-	openbug.Shows(t, "Two ledgers' handlers can wait for each other's long places", wrong)
+	f.equal([]uint64{both[0].View().Routes()[0].Overdue, both[1].View().Routes()[0].Overdue}, []uint64{0, 0})
 }
 
 // insisting has ledgers a, b and c. For each call between a and c that ends, a's handler makes some calls, and returns
@@ -272,16 +270,60 @@ func TestR29WithheldCallsAreRolledBackBehindThoseThatASettlementLists(t *testing
 	}
 }
 
-func TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome(t *testing.T) {
-	f := insisting(t, brokertest.Terms(), noticeToB)
-	f.settle(f.a, "b")
-	f.callC(0, "first")
-	f.callC(0, "lenient")
-	var wrong error
-	if applied := len(f.a.Outcomes()); applied < 2 {
-		wrong = fmt.Errorf("%d of the two calls to c have their outcomes", applied)
+// reasonsWith counts the outcomes of a's calls to a ledger.
+func (f *dealing) reasonsWith(ledger string) map[contract.Reason]int {
+	reasons := map[contract.Reason]int{}
+	for _, outcome := range f.a.Outcomes() {
+		if outcome.Peer == ledger {
+			reasons[outcome.Reason]++
+		}
 	}
-	openbug.Shows(t, "A third ledger that has left can hold up a pair's outcomes", wrong)
+	return reasons
+}
+
+func TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome(t *testing.T) {
+	for _, request := range []contract.Request{noticeToB, longToB, dealWithB} {
+		f := insisting(t, brokertest.Terms(), request)
+		f.settle(f.a, "b")
+		f.callC(0, "first")
+		f.callC(0, "lenient")
+		f.equal(f.reasonsWith("c"), map[contract.Reason]int{contract.Executed: 2})
+		f.rounds(6, f.a, f.c)
+		f.equal([]any{f.reasonsWith("b"), f.a.Step().Due}, []any{map[contract.Reason]int{contract.Cancelled: 1}, false})
+	}
+}
+
+func TestR6ARollbackThatCallsTheGoneAgainHoldsUpOnlyItsOwnPair(t *testing.T) {
+	again := func(ctx contract.Context, _ contract.Outcome) error {
+		_, err := ctx.Send(noticeToB)
+		return err
+	}
+	f := insisting(t, brokertest.Terms())
+	all := brokertest.New(t, brokertest.Terms(),
+		brokertest.Spec{Name: "a", Services: map[string]contract.Contract{"app": {Callback: again, Rollback: again}}},
+		brokertest.Spec{Name: "b"}, brokertest.Spec{Name: "c"})
+	f.a, f.b, f.c = all[0], all[1], all[2]
+	f.settle(f.a, "b")
+	f.callC(0, "")
+	f.rounds(10, f.a, f.c)
+	f.equal([]any{len(f.a.Outcomes()), f.pair(f.a, 0).Outbound}, []any{1, uint64(1)})
+}
+
+func TestR6AThirdLedgerThatHasNeverAnsweredHoldsUpNoOutcome(t *testing.T) {
+	all := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: map[string]contract.Contract{
+		"app": {Callback: func(ctx contract.Context, o contract.Outcome) (err error) {
+			if o.To.Ledger == "c" {
+				_, err = ctx.Send(contract.Request{To: txn.AddressOf("b/echo"), Long: true, Timeout: time.Hour})
+			}
+			return err
+		}},
+	}}, brokertest.Spec{Name: "b"}, brokertest.Spec{Name: "c"})
+	f := &dealing{fixture: &fixture{T: t, a: all[0], b: all[1], c: all[2]}, all: all}
+	f.a.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "k", Peer: txn.AddressOf("c/echo")})
+	f.rounds(3, f.a, f.c)
+	f.reasons(contract.Executed)
+	f.rounds(4, all...)
+	f.reasons(contract.Executed, contract.Executed)
 }
 
 func TestR6AThirdLedgersFullLongWindowHoldsUpNoOutcome(t *testing.T) {
@@ -291,11 +333,41 @@ func TestR6AThirdLedgersFullLongWindowHoldsUpNoOutcome(t *testing.T) {
 		f.equal(f.callC(0, ""), event.Saved)
 		f.rounds(4, f.all...)
 	}
-	var wrong error
-	if applied := len(f.a.Outcomes()); applied < calls {
-		wrong = fmt.Errorf("%d of the %d calls to c have their outcomes", applied, calls)
+	f.equal(f.reasonsWith("c"), map[contract.Reason]int{contract.Executed: calls})
+	f.rounds(3, f.all...)
+	f.equal(f.reasonsWith("b"), map[contract.Reason]int{contract.Expired: 1})
+	f.equal(f.b.View().Routes()[0].Deferred, smallWindows().RouteCalls)
+}
+
+func TestD1ADealThatFindsItsLongWindowStillIsRolledBack(t *testing.T) {
+	f := insisting(t, smallWindows(), dealWithB)
+	for lane := 0; f.a.View().Routes()[0].LongCalls < smallWindows().RouteCalls-1; lane++ {
+		f.a.Do(f.long(1)...)
+		f.rounds(3, f.all...)
+		f.equal(lane < 20, true)
 	}
-	openbug.Shows(t, "A third ledger's full long window can hold up a pair's outcomes", wrong)
+	var made *broker.Block
+	f.a.Begun = func(b *broker.Block) { made = b }
+	cutOff := f.without(f.b) // The first deal keeps the last place.
+	f.callC(0, "")
+	f.callC(0, "")
+	f.rounds(12, cutOff...)
+	f.equal([]any{f.reasonsWith("c")[contract.Executed], f.reasonsWith("b")[contract.Expired]}, []any{2, 1})
+	f.equal(made.Audit(f.a.State), nil)
+	f.rounds(12, f.all...)
+	f.equal(f.reasonsWith("b"), map[contract.Reason]int{contract.Executed: 1, contract.Expired: 1})
+	f.equal(f.b.View().Routes()[0].Deferred, smallWindows().RouteCalls-1)
+}
+
+func TestR6AThirdLedgerThatIsRetiringHoldsUpNoOutcome(t *testing.T) {
+	f := insisting(t, brokertest.Terms(), noticeToB)
+	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 1, member.Retiring)})
+	f.callC(0, "first")
+	var wrong error
+	if len(f.a.Outcomes()) == 0 {
+		wrong = errors.New("the call to c has no outcome")
+	}
+	openbug.Shows(t, "A third ledger that is retiring can hold up a pair's outcomes", wrong)
 }
 
 func TestR6AnAbandonThatCouldNotInsistOnAShortDiskRunsAgain(t *testing.T) {

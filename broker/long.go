@@ -50,7 +50,10 @@ func (s *state) longTally(owner []byte) (t longTally) {
 		t.open, t.pending, t.deferred, t.overdue, t.first = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 		t.askedMs, t.endedIn, t.legBytes, t.inDoubt, t.disownedMs = r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Int()
 		if r.Len() > 0 {
-			t.places = longPlaces{r.Uint(), r.Uint(), r.Uint()}
+			t.places = longPlaces{counted: r.Uint(), taken: r.Uint(), bytes: r.Uint()}
+		}
+		if r.Len() > 0 {
+			t.places.movedMs = r.Int()
 		}
 		mustDecode("long calls", r.Done())
 	}
@@ -69,6 +72,9 @@ func (b *Block) editLongTally(owner []byte, edit func(*longTally)) {
 		if t.places != (longPlaces{}) {
 			out = codec.AppendUints(out, t.places.counted, t.places.taken, t.places.bytes)
 		}
+		if t.places.movedMs != 0 {
+			out = codec.AppendUints(out, uint64(t.places.movedMs))
+		}
 		b.set(key, out)
 	}
 }
@@ -83,7 +89,7 @@ func (p *pair) longID() []byte {
 }
 
 // refuseLong returns the refusal of a long call on a pair, if there is one.
-func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) {
+func (h *handlerContext) refuseLong(p *pair, op *txn.Op, t *target) (refusal event.Result) {
 	b, r := h.block, p.routes
 	needs, kind, rules := route.ReadsLong, "long calls", txn.LongRules
 	if len(op.Terms) > 0 {
@@ -91,14 +97,15 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 	} else if op.Deal {
 		needs, kind = route.ReadsDeals, "deals"
 	}
-	if !b.knows(r, needs) {
+	// A peer that has named no feature has those of the oldest rules all the same.
+	if !b.knows(r, needs) && (r.told.reads != 0 || !firstFeatures.Has(needs) || !h.insistsNow()) {
 		return b.refuseStranger(r, kind, rules)
 	}
 	if whole, _ := h.outgrowsLong(p, op); whole {
 		return event.Result{Code: event.TooLarge, Detail: codeTooManySends}
 	}
-	if why := h.fullLongWindow(p, op); why != "" {
-		refusal = b.refuseAsFull(why)
+	if why, full := h.fullLongWindow(p, op); why != "" && !t.expired {
+		refusal, t.standsStill = b.refuseAsFull(why), b.standsStill(&full)
 	}
 	return refusal
 }

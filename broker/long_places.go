@@ -2,8 +2,10 @@ package broker
 
 import (
 	"fmt"
+	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -14,10 +16,29 @@ import (
 
 // longPlaces is the part of a route's or a callee's tally that counts them.
 type longPlaces struct {
-	// counted are the open calls that were given a place. The others were saved under rules 5.
+	// counted are the open calls that were given a place, or need none. The others were saved under rules 5.
 	counted uint64
 	// taken places may be those of legs whose deals have had their outcomes. Only legs have bytes.
 	taken, bytes uint64
+	// movedMs is when a place was last taken or freed under rules 8, while any is taken.
+	movedMs int64
+}
+
+// A long window stands still once no place has been taken or freed for so long, and for so many intervals.
+const (
+	longStandstill          = 10 * time.Second
+	longStandstillIntervals = 10
+)
+
+func (b *Block) noteLongMove(places *longPlaces) {
+	if places.movedMs = 0; places.taken > 0 && b.settings.versions.Rules >= registry.GuardedRules {
+		places.movedMs = b.nowMs
+	}
+}
+
+func (b *Block) standsStill(places *longPlaces) bool {
+	patience := max(longStandstill, longStandstillIntervals*b.env.Interval)
+	return places.taken > 0 && b.nowMs-places.movedMs >= patience.Milliseconds()
 }
 
 // longOwners name the two tallies in which a source's pair has its places.
@@ -30,13 +51,16 @@ func keptBytes(call *route.Message) uint64 {
 	return uint64(len(call.Body))
 }
 
-func (b *Block) openLong(p *pair, call *route.Message, record *callRecord) {
-	record.placed = true
-	b.set(b.keys.numbered(tagLongPlace, p.id, call.Index), codec.AppendUints(b.value[:0], keptBytes(call)))
+func (b *Block) openLong(s *send, record *callRecord) {
+	p, size := s.pair, keptBytes(&s.message)
+	if record.placed = true; !s.placeless {
+		b.set(b.keys.numbered(tagLongPlace, p.id, s.message.Index), codec.AppendUints(b.value[:0], size))
+	}
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
-			if t.open++; record.placed {
-				t.places = longPlaces{t.places.counted + 1, t.places.taken + 1, t.places.bytes + keptBytes(call)}
+			if t.open, t.places.counted = t.open+1, t.places.counted+1; !s.placeless {
+				t.places.taken, t.places.bytes = t.places.taken+1, t.places.bytes+size
+				b.noteLongMove(&t.places)
 			}
 		})
 	}
@@ -65,6 +89,7 @@ func (b *Block) freeLongPlace(p *pair, index uint64) {
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
 			t.places.taken, t.places.bytes = t.places.taken-1, t.places.bytes-size
+			b.noteLongMove(&t.places)
 		})
 	}
 }
@@ -87,8 +112,8 @@ func (h *handlerContext) outgrowsLong(p *pair, op *txn.Op) (whole, half bool) {
 	return passes(0), passes(1)
 }
 
-// fullLongWindow is fullWindow for the two windows that only long calls use.
-func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
+// fullLongWindow is fullWindow for the two windows that only long calls use. It also returns the full one's places.
+func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) (why string, full longPlaces) {
 	limits, who := p.longLimits(), h.claimant()
 	if _, half := h.outgrowsLong(p, op); half {
 		limits[1] = limits[0] // The half is only for fairness, and no wait would make this run fit it.
@@ -105,13 +130,13 @@ func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
 		switch use := demand(&window, size, limits[i], who); {
 		case use.calls > limits[i].calls:
 			return fmt.Sprintf("%s to %s is at its limit of %d open long calls", names[i], p.routes.peer.Name,
-				limits[i].calls)
+				limits[i].calls), t.places
 		case op.Deal && use.bytes > limits[i].bytes:
 			return fmt.Sprintf("%s to %s is at its limit of %d bytes in open legs", names[i], p.routes.peer.Name,
-				limits[i].bytes)
+				limits[i].bytes), t.places
 		}
 	}
-	return ""
+	return "", full
 }
 
 // reservedLong is what the run's earlier calls will add to a pair's two tallies.

@@ -39,6 +39,8 @@ type send struct {
 type berth struct {
 	// A waitlisted call has no slots.
 	waitlisted, withheld bool
+	// placeless is for a long call that has expired already.
+	placeless bool
 	// overfills is the pair whose list is past its quota with this call, or may be with its outcome.
 	overfills *pair
 }
@@ -51,6 +53,8 @@ type target struct {
 	deal *deal
 	// refusedAsLong says that the call was refused before it came to the windows of all calls.
 	refusedAsLong bool
+	// standsStill says that this was for a long window that does. expired asks for a call that needs no place there.
+	standsStill, expired bool
 }
 
 func (b *Block) targetOf(op *txn.Op) *target {
@@ -164,17 +168,13 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		return contract.Call{},
 			refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	}
-	switch tooLarge := routes.refuseSize(op, b.mayRead(routes)); {
-	case tooLarge.Code.Refusal():
+	if tooLarge := routes.refuseSize(op, b.mayRead(routes)); tooLarge.Code.Refusal() {
 		return contract.Call{}, tooLarge
-	case b.settings.closed[op.Peer.Ledger] != "" && (b.isParting(routes) || h.balks()):
-		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
-	case routes.gone():
-		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: goneForGood(routes)}
-	case routes.frozen != "" && h.balks():
-		return contract.Call{},
-			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
-	case b.env.Unheard.Has(op.Peer.Ledger):
+	}
+	if closed := h.refuseClosed(routes); closed.Code.Refusal() {
+		return contract.Call{}, closed
+	}
+	if b.env.Unheard.Has(op.Peer.Ledger) {
 		h.metUnheard = true
 		return contract.Call{}, refuseForUnheard(op.Peer.Ledger)
 	}
@@ -206,7 +206,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	} else {
 		b.takePlace(p, size)
 	}
-	deadlineMs := b.deadlineOf(op)
+	deadlineMs := b.deadlineOf(op, t)
 	message := route.Message{
 		Kind: route.Call, Long: op.Long, Leg: op.Deal, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs,
 		Body: op.Body,
@@ -225,7 +225,8 @@ func (h *handlerContext) findBerth(p *pair, op *txn.Op, t *target) (at berth, re
 	b, r, size := h.block, p.routes, uint64(len(op.Body))
 	at.withheld = p.withheld > 0 || r.withholds()
 	if op.Long {
-		if refusal := h.refuseLong(p, op); refusal.Code.Refusal() {
+		at.placeless = t.expired
+		if refusal := h.refuseLong(p, op, t); refusal.Code.Refusal() {
 			t.refusedAsLong = true
 			return at, refusal
 		}
@@ -259,7 +260,13 @@ func (b *Block) isParting(r *peerRoutes) bool {
 	})
 }
 
-func (b *Block) deadlineOf(op *txn.Op) int64 {
+// longExpiredMs has passed on any destination's clock.
+const longExpiredMs = 1
+
+func (b *Block) deadlineOf(op *txn.Op, t *target) int64 {
+	if t.expired {
+		return longExpiredMs
+	}
 	return b.clockMs + cmp.Or(op.Timeout, txn.DefaultTimeout).Milliseconds()
 }
 
@@ -294,7 +301,7 @@ func (b *Block) save(s *send) {
 	b.numberPair(p, index-1)
 	record := callRecord{
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
-		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
+		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: max(b.nowMs, b.inBlockTime(s.message.DeadlineMs)),
 		ahead: index - 1 - p.received, long: s.message.Long, leg: s.message.Leg,
 	}
 	if record.attached = s.attachments != nil; record.attached {
@@ -304,7 +311,7 @@ func (b *Block) save(s *send) {
 		b.endOldHold(p)
 	}
 	if record.long {
-		b.openLong(p, &s.message, &record)
+		b.openLong(s, &record)
 	}
 	b.addCall(p, index, &record)
 	if record.leg {

@@ -130,6 +130,9 @@ func (b *Block) addToWaitlist(s *send) {
 	if p.callee.movedMs == 0 {
 		b.noteMove(p.callee)
 	}
+	if p.routes.gone() {
+		p.routes.waitlist.unfinished = true // The next block recalls it.
+	}
 	b.set(b.keys.numbered(tagWaitlisted, p.id, s.message.Index), s.message.AppendTo(b.value[:0]))
 	b.touch(p)
 }

@@ -102,9 +102,9 @@ type Context interface {
 	Delete(key string)
 	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
 	// not run for it. Backpressure gives ErrBusy, or an error that wraps ErrNotReady. A Callback or Rollback
-	// should record any error and return nil, or a peer that has left holds up its pair's later outcomes. If it,
-	// or a Commit, Abort or Abandon, fails while the peer is suspended, frozen or full, it is run again at once.
-	// The call is then saved, and waits.
+	// should record any error and return nil, or a peer that is retiring holds up its pair's later outcomes. If it,
+	// or a Commit, Abort or Abandon, fails while the peer is suspended, frozen, full or gone, it is run again at once.
+	// The call is then saved, and waits or is rolled back.
 	Send(Request) (Call, error)
 	// Defer leaves the long call of this Execute pending, if the handler succeeds. Its writes stay, its result is
 	// dropped, and the pair goes on. For any other call it returns ErrNotLong. In Prepare it puts off the leg's vote.

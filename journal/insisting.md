@@ -30,10 +30,28 @@ At first such a call was withheld, and took its place as it left. A tester, a mo
 
 A fix needs a call that has no index until it has its place, but `ctx.Send` returns the index and a deal's manifest holds it.
 
+## Rules 8: a call that cannot wait is saved and rolled back
+
+Three states still refused both runs: a ledger that had left, one that had never answered a long call, and a full long window. The last let two ledgers' handlers wait for each other for ever.
+
+| Option | Why not |
+|---|---|
+| Store the request with no index, and retry it like a timer | `ctx.Send` would return index 0, which a contract may book by. A request that ran out would have an outcome with no index, which proofs, connectors and every app's stream would have to learn. It was not built. |
+| Reserve a long place with each call, for its last handler | A handler may make any number of calls to any ledger, so some must still fail. |
+| Let the run overdraw the window | The destination would then refuse calls that had their places, and one callee could take the other's half. |
+| Roll the call back as soon as the window is full | A busy ledger's windows are often full for a moment, and its handlers' deals, which now wait their turn, would fail. |
+| **Save it with its index, and have it end without a place** | Chosen. |
+
+- **A long window that stands still.** The call is sent with a deadline that has passed on any clock. Its destination expires it and keeps nothing, so it needs no place, the indices have no gap, and a deal ends by its usual rules. No peer needs new rules for that.
+- **A ledger that is gone.** The call is withheld and recalled, as those that a settlement finds are. The old fear was a `Rollback` that sends it again for ever, so the handlers of a pair with a gone peer get the error as before. They hold up only that pair.
+- **A ledger that has never answered.** Every release that can be a peer now reads long calls and deals, so the call is simply sent.
+
+**What it costs.** A call that used to wait for a place, for days if need be, is lost once its window has stood still for 10 s, and its `Rollback` hears `expired`. That includes a window whose ledger is down for that long.
+While a window moves, however slowly, the handler still waits its turn. Each tally of long calls has one more number.
+
 ## What is left
 
-A ledger that has left will never take the call, and to roll it back at once would make a `Rollback` that sends it again spin for ever. One that is retiring could never finish. A long call to a ledger that has never answered
-would block its own pair for good if that ledger is under rules 4, and no waiver could end that. Those errors stand, as does that of a ledger's own full disk.
+A ledger that is retiring or has retired still refuses both runs. It may come back with its counters, so no index can be given up without its word. To send it the call would keep it from ever draining. To withhold the call would leave a saved call that never ends.
+A settlement makes such a ledger gone, which ends the wait. The error of a ledger's own full disk stands too.
 
-One account of room was weighed for rules 7, and not built. It would reserve a long place with each call for its last handler, but a handler may make any number of calls to any ledger, so some must still fail for good.
-They would be saved and rolled back at once, which needs no place but loses a call that now only waits. A deal's legs would each have to be ended so. That changes the rules for deals, and needs a model and an independent check first.
+An `Execute` whose callee's list stands still is still [rolled back as busy](bugs/calls-that-call-back-deadlock-after-outage.md). It holds up no outcome, and to save its calls without bound is what the quota is there to prevent.

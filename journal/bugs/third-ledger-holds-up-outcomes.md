@@ -4,4 +4,6 @@ A tester, a model, read it in the manual. A `Callback` that returns the error of
 
 Under rules 6 the handler is run again at once, and [its call waits in its place](../insisting.md). The tests of R6 in `broker/insist_test.go` show it.
 
-**Still open** for a ledger that has left or is retiring, and for a long call to one that has never answered. `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome` shows that, as an expected failure.
+Under rules 8 the same goes for a ledger that is gone, has never answered, or has a full long window that stands still. That entry has the cost. `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome`, `TestR6AThirdLedgerThatHasNeverAnsweredHoldsUpNoOutcome` and `TestR6AThirdLedgersFullLongWindowHoldsUpNoOutcome` show it.
+
+**Still open** for a ledger that is retiring or has retired. `TestR6AThirdLedgerThatIsRetiringHoldsUpNoOutcome` shows that, as an expected failure.
