@@ -460,6 +460,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [module-hash-depends-on-the-checkout](module-hash-depends-on-the-checkout.md): A module's hash depended on where Ferry was checked out, and a vendored contract did not build.
 - [module-traps-after-any-timer](module-traps-after-any-timer.md): A Go module trapped at a collection after any timer.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
