@@ -22,6 +22,7 @@ func overlookItsGateway(t *testing.T, released string) {
 	n.restart(o, shutDown, "port.node0")
 	old.Eventually("admin upgrade port", "final at height")
 	o.Eventually("admin show port", fmt.Sprint("in force rules ", broker.NewestRules))
+	o.Eventually("doctor", "outdated gateway: port.gateway0")
 	o.Expect("call port/echo customs/echo --key named --long", 0, "executed")
 	o.Expect("deal port/echo customs/echo a bank/echo b", 0, "executed")
 	o.Expect("trace named", 0, "token app")

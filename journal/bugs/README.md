@@ -511,6 +511,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
 - [old-binary-undoes-a-move](old-binary-undoes-a-move.md): Release 0.7.0 undid a move of the bucket.
 - [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
+- [old-gateway-fails-unnamed](old-gateway-fails-unnamed.md): A gateway that was left out of an upgrade failed requests, and nothing named it.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.

@@ -55,6 +55,7 @@ const (
 	ExpiredRoot         Kind = "expired trust root"
 	OutdatedNode        Kind = "outdated node"
 	RetiredKey          Kind = "retired key"
+	OutdatedGateway     Kind = "outdated gateway"
 	TroubledStore       Kind = "troubled store"
 	LostBlock           Kind = "lost block"
 	FewCopies           Kind = "few copies"
@@ -76,7 +77,7 @@ var kindOrder = []Kind{
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,
-	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
+	LostRedundancy, DoubleSigner, OutdatedNode, OutdatedGateway, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, UnnamedAdmins,
 	RetiredKey,
 }

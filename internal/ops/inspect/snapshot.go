@@ -401,6 +401,7 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		}
 		r.relays = append(r.relays, answer.said.GetRelays()...)
 		r.noteTroubles(answer)
+		r.noteOutdatedGateway(answer)
 		if answer.Silent {
 			silent = append(silent, answer.Down)
 		} else if answer.Cause != "" {

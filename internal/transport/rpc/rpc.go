@@ -19,7 +19,7 @@ const DefaultMaxMessageBytes = 32 << 20
 const MaxTokenBytes = 16 << 10
 
 // RulesHeader is on a gateway's health check from rules 5 on, and has the newest rules that the gateway knows.
-// Release 0.5.0's doctor takes a gateway without it for an outdated one.
+// Releases up to 0.7.0 all say 5.
 const RulesHeader = "Ferry-Rules"
 
 // ExpiryHeader is on a gateway's health check while its ordinary certificate is near or past its end, and says when.
