@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -406,6 +407,21 @@ func TestD6ALegThatOutlastsTheOutcomeStillCountsAgainstRetiring(t *testing.T) {
 	for _, r := range last.View().Routes() {
 		f.equal([]any{r.Deferred, r.OwesEnding}, []any{uint64(0), false})
 	}
+}
+
+func TestD6ASilentLegOfTwoLeavesNoSourceInDoubt(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	honest, silent := f.legs[0], f.legs[1]
+	f.source.Do(f.deal("x", "x"))
+	f.rounds(3, f.all...) // Both legs are locked.
+	honest.Receive(silent)
+	f.rounds(4, f.without(silent)...)
+	f.runs(honest, "prepare:x1 commit:x1")
+	var wrong error
+	if len(f.source.Outcomes()) == 0 {
+		wrong = errors.New("the source has no outcome")
+	}
+	openbug.Shows(t, "A silent leg of two can leave a deal's source in doubt", wrong)
 }
 
 func TestD2ALegDoesNotVoteUntilItCanSpeakToTheOthers(t *testing.T) {

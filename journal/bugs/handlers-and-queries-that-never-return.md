@@ -26,6 +26,20 @@ Within one process, one endless input already costs only itself and a core, and 
 | Measure the stack at each read | A run already ends at its first read after a second, and one that overflows sooner hardly reads. |
 | Restart the node once a service's places are full | A caller could then stop blocks, where now it stops one service's queries. |
 
+### A second attempt: a signal that becomes a panic
+
+Go turns a `SIGFPE` into a panic on the thread that gets it, and can be made to take a queued one for a real fault. A watchdog could then end a query in its own process, long before its stack is full. `experiments/stop-query` does that, 40 times for each kind of runaway.
+
+| The handler | It was stopped | The process ended |
+|---|---|---|
+| spins | 40 | 0 |
+| recurses | 11 | 29 |
+| allocates | 3 | 37 |
+| sleeps | 0 | 40 |
+| takes a library's lock | 10 | 30, twice because the lock stayed held |
+
+The panic is safe only while the thread runs the handler's own code, and a recursion spends most of its time in the runtime, growing its stack. No other thread can see where it is and signal it in one step. So this would end the node for queries that today only wait, and was dropped.
+
 The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
 
 ## Handlers in blocks
