@@ -26,8 +26,6 @@ const (
 	maxOneLogBytes = MaxWrittenBytes - 1<<10
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
-	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
-	writeParts = 8
 )
 
 // handlerContext implements contract.Context. It holds a run's effects back until the run has
@@ -182,8 +180,9 @@ func (h *handlerContext) commit() {
 	if len(h.writes) > 1 {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	}
+	// Logs stay in their block, and count toward its bytes in full.
 	logged := len(b.events.Logs) - h.logsFrom
-	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
+	if size := logged + b.writing.count(h, max(0, h.written-logged)); !h.queued {
 		b.sendsWrote += size + h.sentBytes
 	} else {
 		b.produced += size
