@@ -53,8 +53,8 @@ func recurse(depth int) int {
 func fault(thread int) {
 	const queued = -1
 	info := unix.Siginfo{Signo: int32(unix.SIGFPE), Code: queued}
-	_, _, failed := unix.Syscall6(unix.SYS_RT_TGSIGQUEUEINFO, uintptr(os.Getpid()), uintptr(thread), uintptr(unix.SIGFPE),
-		uintptr(unsafe.Pointer(&info)), 0, 0)
+	_, _, failed := unix.Syscall6(unix.SYS_RT_TGSIGQUEUEINFO, uintptr(os.Getpid()), uintptr(thread),
+		uintptr(unix.SIGFPE), uintptr(unsafe.Pointer(&info)), 0, 0)
 	if failed != 0 {
 		panic(failed)
 	}
