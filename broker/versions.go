@@ -17,7 +17,7 @@ import (
 // A ledger under older rules is lifted. See journal/versions.md and journal/lifting.md.
 const (
 	OldestRules = registry.OldestRules
-	NewestRules = 8
+	NewestRules = registry.NewestRules
 )
 
 // ErrMustLift is MayRun's answer for a ledger under older rules than OldestRules. Begin lifts it to those, which an

@@ -36,7 +36,7 @@ var (
 // present program cannot read.
 var nextChanges = map[string]map[string]string{
 	"versions.go": {
-		fmt.Sprint("NewestRules = ", broker.NewestRules): fmt.Sprint("NewestRules = ", broker.NewestRules+1),
+		"= registry.NewestRules": "= registry.NewestRules + 1",
 		"return call.Payload, nil": `if versions.Rules == NewestRules {
 				return slices.Concat(call.Payload, call.Payload), nil
 			}

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // A certificate is expiring in the last fifth of its life, by when any renewal is overdue, but for no longer than this.
@@ -38,7 +38,7 @@ func withExpiry(
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == grpc_health_v1.Health_Check_FullMethodName {
-			w.Header().Set(rpc.RulesHeader, strconv.Itoa(broker.NewestRules))
+			w.Header().Set(rpc.RulesHeader, strconv.Itoa(registry.NewestRules))
 			if end, near := expiring(); near {
 				w.Header().Set(rpc.ExpiryHeader, end.UTC().Format(time.RFC3339))
 			}

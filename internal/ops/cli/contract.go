@@ -41,8 +41,8 @@ func contractBuildCommand() *cobra.Command {
 		}
 		code, err := gobuild.Module(cmd.Context(), ".", args[0], args[1])
 		if errors.Is(err, gobuild.ErrNoGuest) {
-			return hint.Next(err, "if it has a vendor folder, add a file with `//go:build tools` and `import _ %q`, and "+
-				"run `go mod vendor`; otherwise run `go get %[1]s`", gobuild.Guest)
+			return hint.Next(err, "if it has a vendor folder, add a file with `//go:build tools` and `import _ %q`, "+
+				"and run `go mod vendor`; otherwise run `go get %[1]s`", gobuild.Guest)
 		} else if err != nil {
 			return hint.Next(err, "run this inside the contract's Go module, once `go build %s` works there", args[0])
 		}

@@ -99,7 +99,7 @@ func (r *reading) noteOutdatedGateway(answer probed) {
 	if known := answer.gateway.Rules; r.registry != nil && known > 0 && known < r.registry.Versions.Rules {
 		r.Troubles = append(r.Troubles, Finding{
 			Kind: OutdatedGateway, Subject: answer.Name, From: r.Name,
-			Problem: fmt.Sprintf("its release is older than rules %d, which %s is under, so some requests may fail there",
+			Problem: fmt.Sprintf("its release is older than rules %d, which %s is under, so some requests may fail",
 				r.registry.Versions.Rules, r.Name),
 			Next: "restart it on the release that the nodes run",
 		})

@@ -83,7 +83,8 @@ func TestAVendoredContractIsToldWhatItLacksAndThenBuilds(t *testing.T) {
 	if _, err := gobuild.Module(t.Context(), dir, ".", "Desk"); !errors.Is(err, gobuild.ErrNoGuest) {
 		t.Fatalf("it ended with %v", err)
 	}
-	if err := write(dir, "tools.go", "//go:build tools\n\npackage desk\n\nimport _ \""+gobuild.Guest+"\"\n"); err != nil {
+	tools := "//go:build tools\n\npackage desk\n\nimport _ \"" + gobuild.Guest + "\"\n"
+	if err := write(dir, "tools.go", tools); err != nil {
 		t.Fatal(err)
 	}
 	goIn(t, dir, "mod", "vendor")

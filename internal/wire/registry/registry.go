@@ -15,8 +15,11 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// OldestRules is the first version of the rules that this release runs or serves.
-const OldestRules = 6
+// These are the first and last versions of the rules that this release runs or serves.
+const (
+	OldestRules = 6
+	NewestRules = 8
+)
 
 // DefaultStallLimit is how long a call may be not ready, unless its service says otherwise (R5).
 const DefaultStallLimit = 30 * time.Second
