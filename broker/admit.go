@@ -121,7 +121,7 @@ func (v *View) admitProof(waiting Store, peer string, tx *Tx, now time.Time) err
 	if tx.Delivery != nil {
 		receiver, err = v.extend(receiver, included, tx)
 	} else {
-		receiver.Key, err = v.checkKey(receiver, tx.Announcement)
+		receiver, err = receiver.Hear(v.broker.config.Verifier, tx.Announcement)
 	}
 	forked := errors.Is(err, route.ErrFork)
 	if err != nil && !forked {

@@ -131,11 +131,15 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
 	b.noteMoved(r.peer.Name)
 	if !checked.Next.Root.Equal(receiver.Root) {
-		b.store.Set(b.keys.plain(tagRoot, r.id), checked.Next.Root.Encode())
-		b.setPeerKey(r, b.peerKey(r).After(checked.Next.Root))
-		b.notice(event.Rotated, r.peer.Name, "the peer has new validators")
+		b.followRotation(r, checked.Next.Root)
 	}
 	return nil
+}
+
+func (b *Block) followRotation(r *peerRoutes, root route.TrustRoot) {
+	b.store.Set(b.keys.plain(tagRoot, r.id), root.Encode())
+	b.setPeerKey(r, b.peerKey(r).After(root))
+	b.notice(event.Rotated, r.peer.Name, "the peer has new validators")
 }
 
 // vet lists the delivery's releases and arrivals, or says how the peer contradicts itself. It changes no record.

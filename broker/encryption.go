@@ -95,7 +95,7 @@ func (b *Block) setPeerKey(r *peerRoutes, key route.HeldKey) {
 	b.noteMoved(r.peer.Name)
 }
 
-// takeKey records a peer's key, so that no node of this ledger can be talked back to an earlier one.
+// takeKey records a peer's key, so that no node of this ledger can be talked back to an earlier one, or its opening.
 // A frozen peer's is refused, since whoever stole its validators' keys could announce their own.
 func (b *Block) takeKey(tx *txn.Tx) error {
 	r := b.routesWith(tx.Announcement.Ledger)
@@ -109,17 +109,13 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 	}
 	receiver := b.receiver(r)
 	receiver.Key, receiver.NowMs = b.peerKey(r), b.clockMs
-	key, err := b.checkKey(receiver, tx.Announcement)
-	if err == nil {
-		b.setPeerKey(r, key)
+	next, err := receiver.Hear(b.broker.config.Verifier, tx.Announcement)
+	switch {
+	case err != nil:
+	case tx.Announcement.IsOpening():
+		b.followRotation(r, next.Root)
+	default:
+		b.setPeerKey(r, next.Key)
 	}
 	return err
-}
-
-// checkKey follows no rotation to another kind of root, since validators' builds may differ in their verifiers.
-func (s *state) checkKey(receiver route.Receiver, untrusted *route.Announcement) (route.HeldKey, error) {
-	if err := untrusted.CheckKind(receiver.Root.Kind); err != nil {
-		return route.HeldKey{}, err
-	}
-	return receiver.CheckKey(s.broker.config.Verifier, untrusted)
 }

@@ -28,7 +28,7 @@ var storiesSince = map[uint32]map[string]story{
 		"largest writes": {play: largestWrites},
 	},
 	8: {
-		"votes in parts": {play: votesInParts},
+		"votes in parts": {play: votesInParts}, "late admission": {play: lateAdmission},
 
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},
 		"documents in line": {play: documentsInLine}, "leaps": {play: leaps},

@@ -99,6 +99,9 @@ func (s service) readRoute(
 		if after >= response.Head.GetSegment() {
 			return response, nil
 		}
+		if after == 0 && len(request.GetTrustRoot()) > 0 {
+			response.Opening = s.proveOpening(ctx, p, peer.Name, request.GetTrustRoot(), endTurn)
+		}
 		last := min(response.Head.GetSegment(), after+readSegments)
 		piece := min(pieceBytes, allowed)
 		through := s.firstUnder(p, peer, after, last, request.GetTrustRoot())
@@ -125,6 +128,23 @@ func wishOf(p reading, relay registry.Key, request *ledgerv1.ReadRouteRequest) *
 		w.least, w.backlog = w.least+len(segment.Body), w.backlog || segment.Height+backlogBlocks <= p.height
 	}
 	return w
+}
+
+// proveOpening returns nil unless a few rotations lead from an encoded root to that of a route's first seal (R14).
+func (h *Host) proveOpening(ctx context.Context, p reading, peer string, root []byte, beforeWait func()) []byte {
+	first, kept := p.Segment(peer, 1)
+	if !kept {
+		return nil
+	}
+	rotations, _ := h.rotationsSince(p, root, first.Height)
+	if len(rotations) == 0 || len(rotations) > limit.AnnouncedRotations {
+		return nil
+	}
+	seal, err := h.proveSeal(ctx, p, first, beforeWait)
+	if err != nil {
+		return nil // The read of the segment fails alike.
+	}
+	return route.EncodeAnnouncement(rotations, seal.Append(nil))
 }
 
 // firstUnder returns the first waiting segment that a root has sealed, if a rotation to that root is waiting too, and
@@ -181,18 +201,25 @@ func (h *Host) rebuild(
 	if segments == 0 {
 		return nil, 0, nil
 	}
-	block, err := h.history.Keep(end.Height)
-	if err != nil {
-		beforeWait()
-		block, err = h.record(ctx, p.Publication, end.Height)
-	}
+	seal, err := h.proveSeal(ctx, p, end, beforeWait)
 	if err != nil {
 		return nil, 0, err
 	}
-	if end.Position >= len(block.GetStatements()) {
-		return nil, 0, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d for %s",
-			end.Height, h.config.Ledger, of.after+segments, peer.Name)
+	return h.encrypt(peer.Name, start, bodies, seal), segments, nil
+}
+
+func (h *Host) proveSeal(ctx context.Context, p reading, of broker.Segment, beforeWait func()) (route.Proof, error) {
+	block, err := h.history.Keep(of.Height)
+	if err != nil {
+		beforeWait()
+		block, err = h.record(ctx, p.Publication, of.Height)
 	}
-	return h.encrypt(peer.Name, start, bodies,
-		route.Commit(block.GetStatements()).Prove(end.Position, block.GetAttestation())), segments, nil
+	if err != nil {
+		return route.Proof{}, err
+	}
+	if of.Position >= len(block.GetStatements()) {
+		return route.Proof{}, connect.Errorf(connect.CodeInternal, "block %d of ledger %s lacks the seal of segment %d",
+			of.Height, h.config.Ledger, of.Head.Segment)
+	}
+	return route.Commit(block.GetStatements()).Prove(of.Position, block.GetAttestation()), nil
 }

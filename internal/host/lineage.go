@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -39,25 +40,31 @@ func (s service) Rotations(
 		return nil, ctx.Err()
 	}
 	return read(s, func(p reading) (*ledgerv1.RotationsResponse, error) {
-		var page [][]byte
-		size := 0
-		for _, height := range slices.Backward(p.Registry().Rotations) {
-			rotation, err := s.proveClaim(p.Publication, height, route.RotationTopic)
-			if errors.Is(err, history.ErrProofLost) {
-				break // Those that follow serve a caller whose root it had named.
-			} else if err != nil {
-				return nil, err
-			}
-			if bytes.Equal(route.ClaimOfRotation(rotation).Value, request.GetSince()) {
-				break
-			}
-			page, size = slices.Insert(page, 0, rotation), size+len(rotation)
-			for size > limit.RotationPageBytes {
-				page, size = page[:len(page)-1], size-len(page[len(page)-1])
-			}
-		}
-		return &ledgerv1.RotationsResponse{Rotations: page}, nil
+		page, err := s.rotationsSince(p, request.GetSince(), math.MaxUint64)
+		return &ledgerv1.RotationsResponse{Rotations: page}, err
 	})
+}
+
+// rotationsSince proves the first page of those that follow an encoded root, and are before some height.
+func (h *Host) rotationsSince(p reading, root []byte, before uint64) (page [][]byte, _ error) {
+	heights, size := p.Registry().Rotations, 0
+	earlier, _ := slices.BinarySearch(heights, before)
+	for _, height := range slices.Backward(heights[:earlier]) {
+		rotation, err := h.proveClaim(p.Publication, height, route.RotationTopic)
+		if errors.Is(err, history.ErrProofLost) {
+			break // Those that follow serve a caller whose root it had named.
+		} else if err != nil {
+			return nil, err
+		}
+		if bytes.Equal(route.ClaimOfRotation(rotation).Value, root) {
+			break
+		}
+		page, size = slices.Insert(page, 0, rotation), size+len(rotation)
+		for size > limit.RotationPageBytes {
+			page, size = page[:len(page)-1], size-len(page[len(page)-1])
+		}
+	}
+	return page, nil
 }
 
 // followLineage is for an announcement that the mempool has refused. Unless the node can now encrypt to its key, it

@@ -11,6 +11,8 @@ import (
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/envelope"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // fetchSilence is how long a read waits on a connection that does not move.
@@ -119,6 +121,7 @@ func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error)
 			return nil, err
 		}
 		deliveries = response.GetDeliveries()
+		t.offerOpening(response.GetOpening())
 	}
 	var parcels []decide.Parcel
 	for _, encoded := range deliveries {
@@ -166,4 +169,16 @@ func (t *track) unmetRoot() []byte {
 		return nil
 	}
 	return t.root.Encode()
+}
+
+// offerOpening leaves the check of its proofs to the destination, which then tells of its new root.
+func (t *track) offerOpening(encoded []byte) {
+	if len(encoded) == 0 || len(encoded) > limit.AnnouncementBytes {
+		return
+	}
+	opening, err := route.DecodeAnnouncement(encoded)
+	s := t.destination.stream.Load()
+	if err == nil && opening.IsOpening() && opening.Ledger == t.source.name && s != nil {
+		s.offer(offer{kind: announcementOffer, bytes: encoded})
+	}
 }

@@ -498,6 +498,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
 - [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
+- [members-rotation-shuts-a-newcomers-route](members-rotation-shuts-a-newcomers-route.md): A member's rotation before it admitted a newcomer shut that route.
 - [newcomers-rotation-shuts-its-route](newcomers-rotation-shuts-its-route.md): A newcomer's rotation before its admission shut its route.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.

@@ -11,7 +11,6 @@ Resealing by itself was rejected: the source cannot tell which root a peer has, 
 **Cost.** One failed read for each such route. The relay and the newcomer's node need 0.8.0.
 
 **What is left.** There must be a later segment, and all up to it must fit one delivery. So calls from before the rotation may still need `peer reseal`.
-If it is the member that rotates, the newcomer holds a root that is too early, and no seal by that root exists. Its ledger would have to move a root by something other than a segment, which takes new rules.
-Moving it at any announcement would shut the routes of founders, whose earlier segments still wait.
+An empty segment after each rotation would end only the first of those cases, and was not built. The opposite case has [its own entry](members-rotation-shuts-a-newcomers-route.md).
 
-**Tests.** `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved` shows the fix. `TestANewcomerGetsTheCallsOfAMemberThatRotatedBeforeAdmittingIt` is expected to fail.
+**Tests.** `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved` shows the fix. `TestANewcomersCallOutlastsItsRotationBeforeItsAdmission` is expected to fail.

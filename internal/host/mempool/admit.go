@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -112,7 +113,8 @@ func (p *Pool) placeDelivery(c *Candidate) *lane {
 		c.Admission = Frozen
 	case c.entry.tx.Announcement != nil:
 		c.receiver = l.pending
-		c.refuse(c.entry.tx.Announcement.Place(l.pending.Key))
+		c.refuse(cmp.Or(c.entry.tx.CheckRules(p.registry.Versions.Rules),
+			l.pending.PlaceAnnouncement(c.entry.tx.Announcement)))
 	default:
 		c.receiver = p.receiverFor(l, c.entry.tx.Delivery)
 		c.refuse(c.receiver.Place(&c.entry.tx.Delivery.Heading))
@@ -165,7 +167,7 @@ func (c *Candidate) verify() error {
 	case tx == nil:
 		return c.verifySigned()
 	case tx.Announcement != nil:
-		_, err := c.receiver.CheckKey(c.config.Verifiers, tx.Announcement)
+		_, err := c.receiver.Hear(c.config.Verifiers, tx.Announcement)
 		return err
 	}
 	_, err := c.receiver.Check(c.config.Verifiers, c.entry.tx.Delivery)

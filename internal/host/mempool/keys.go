@@ -15,3 +15,5 @@ func (p *Pool) trimAnnouncement(c *Candidate) {
 		c.raw, c.entry.tx = tx.Raw, tx
 	}
 }
+
+func (e entry) isOpening() bool { return e.tx.Announcement != nil && e.tx.Announcement.IsOpening() }

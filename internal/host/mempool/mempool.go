@@ -351,16 +351,18 @@ func (p *Pool) extend(l *lane, e entry) error {
 	return nil
 }
 
-// extendKey queues the announcement of a later key among the peer's deliveries, which may change its trust root.
+// extendKey queues the announcement of a later key, or an opening, among the peer's deliveries, which may change its trust root.
 func (p *Pool) extendKey(l *lane, e entry) error {
-	if err := e.tx.Announcement.CheckKind(l.pending.Root.Kind); err != nil {
-		return err
-	}
-	key, err := l.pending.CheckKey(p.config.Verifiers, e.tx.Announcement)
+	next, err := l.pending.Hear(p.config.Verifiers, e.tx.Announcement)
 	if err != nil {
 		return err
 	}
-	l.pending.Key = key
+	// A block may run its deliveries first, so none is taken under an opening's root until that is in the state.
+	if !e.tx.Announcement.IsOpening() {
+		l.pending = next
+	} else if slices.ContainsFunc(l.entries, entry.isOpening) {
+		return route.ErrReplay
+	}
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil
@@ -452,7 +454,7 @@ func (p *Pool) Size() (transactions, size int) {
 		transactions, size = transactions+len(q.entries), size+q.bytes
 	}
 	for _, l := range p.lanes {
-		if l.keyless && len(l.entries) == 1 && l.entries[0].tx.Announcement != nil {
+		if l.keyless && len(l.entries) == 1 && l.entries[0].tx.Announcement != nil && !l.entries[0].isOpening() {
 			transactions, size = transactions-1, size-l.bytes
 		}
 	}

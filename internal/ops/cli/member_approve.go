@@ -185,8 +185,8 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 				if !client.Ledger.Traits().Attached {
 					root = "--validators " + joinKeys(admin.ValidatorsOf(own))
 				}
-				steps = append(steps,
-					fmt.Sprintf("%[1]s runs `ferry admin peer trust %[1]s %[2]s %[3]s`", name, change.Ledger, root))
+				steps = append(steps, fmt.Sprintf(
+					"if calls wait, %[1]s runs `ferry admin peer trust %[1]s %[2]s %[3]s`", name, change.Ledger, root))
 			}
 			return err
 		})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -59,13 +58,32 @@ func TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved(t *testing.T) {
 }
 
 func TestANewcomerGetsTheCallsOfAMemberThatRotatedBeforeAdmittingIt(t *testing.T) {
-	port := soleMember(t, "--engine", "comet", "--validators", "1")
-	bank, approve := joined(t, "bank", rollOf(port), "--engine", "sim")
-	port.Expect("admin rotate port", 0)
-	trust := regexp.MustCompile("admin peer trust [^`]*").FindString(port.OK(strings.Fields(approve)...))
-	wrong := failureOfCall(port, "port/echo", "bank/echo")
+	t.Parallel()
+	for _, engine := range []string{"sim", "comet"} {
+		t.Run(engine, func(t *testing.T) {
+			port := soleMember(t, "--engine", "comet", "--validators", "1")
+			bank, approve := joined(t, "bank", rollOf(port),
+				"--engine", engine, "--validators", "1", "--block-ms", "100")
+			port.Expect("admin rotate port", 0)
+			port.Expect(approve, 0)
+			port.Eventually("call port/echo bank/echo", "executed")
+			bank.Eventually("call bank/echo port/echo", "executed")
+		})
+	}
+}
 
-	bank.Succeeds(trust)
-	port.Eventually("call port/echo bank/echo", "executed")
-	openbug.Shows(t, "A member's rotation between a newcomer's joining and its admission shuts that route", wrong)
+func TestANewcomersCallOutlastsItsRotationBeforeItsAdmission(t *testing.T) {
+	port := soleMember(t)
+	bank, approve := joined(t, "bank", rollOf(port), "--engine", "comet", "--validators", "1", "--block-ms", "100")
+	call := "call bank/echo port/echo --key early --timeout 1h"
+	bank.Succeeds(call + " --detach")
+	bank.Expect("admin rotate bank", 0)
+	port.Expect(approve, 0)
+	var wrong error
+	if _, said, code := bank.Try(strings.Fields(call + " --wait 5s")...); code != 0 {
+		wrong = errors.New(said)
+	}
+	bank.Expect("admin peer reseal bank port", 0)
+	bank.Eventually("trace early", "executed")
+	openbug.Shows(t, "A newcomer's calls can wait if it rotates before its admission", wrong)
 }

@@ -14,6 +14,9 @@ import (
 // AnnouncementTag is an announcement's first byte, which tells it from other transactions.
 const AnnouncementTag = 3
 
+// ErrMalformedAnnouncement is also what rules without openings make of one.
+var ErrMalformedAnnouncement = fmt.Errorf("announcement: %w", codec.ErrMalformed)
+
 // PublicKey is the X25519 key to which deliveries for a ledger are encrypted. Zero is none.
 type PublicKey [32]byte
 
@@ -69,6 +72,8 @@ type Announcement struct {
 
 	rotations [][]byte
 	proof     []byte
+	// opens is the seal that the proof is of, if this is an opening.
+	opens *Seal
 }
 
 // EncodeAnnouncement takes encoded Proofs: of the ledger's last rotations, oldest first, and of its claim on KeyTopic.
@@ -92,11 +97,16 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 	}
 	a.proof = r.Rest()
 	proof := codec.NewReader(a.proof)
-	claim, err := DecodeClaim(KeyTopic, ReadProof(&proof).Statement)
+	statement := ReadProof(&proof).Statement
+	if a.opens = readOpening(statement); a.opens != nil && proof.Done() == nil {
+		a.Ledger = a.opens.Source
+		return a, nil
+	}
+	claim, err := DecodeClaim(KeyTopic, statement)
 	value := codec.NewReader(claim.Value)
 	a.Ledger, a.Key = claim.Ledger, ReadKey(&value)
 	if err != nil || proof.Done() != nil || value.Done() != nil {
-		return nil, fmt.Errorf("announcement: %w", codec.ErrMalformed)
+		return nil, ErrMalformedAnnouncement
 	}
 	return a, nil
 }

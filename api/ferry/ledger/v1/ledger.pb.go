@@ -883,6 +883,8 @@ type ReadRouteResponse struct {
 	Head       *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	// The latest root that this node knows of the peer, encoded, if no rotations lead from there to its announcement.
 	UnprovedSince []byte `protobuf:"bytes,3,opt,name=unproved_since,json=unprovedSince,proto3" json:"unproved_since,omitempty"`
+	// If the route began under a later root than `trust_root`: the proof of that, which the peer takes as an announcement.
+	Opening       []byte `protobuf:"bytes,4,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,13 @@ func (x *ReadRouteResponse) GetHead() *Head {
 func (x *ReadRouteResponse) GetUnprovedSince() []byte {
 	if x != nil {
 		return x.UnprovedSince
+	}
+	return nil
+}
+
+func (x *ReadRouteResponse) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
 	}
 	return nil
 }
@@ -4616,13 +4625,14 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"room_bytes\x18\x04 \x01(\x04R\troomBytes\x12\x1c\n" +
 	"\trotations\x18\x05 \x03(\fR\trotations\x12\x1d\n" +
 	"\n" +
-	"trust_root\x18\x06 \x01(\fR\ttrustRoot\"\x85\x01\n" +
+	"trust_root\x18\x06 \x01(\fR\ttrustRoot\"\x9f\x01\n" +
 	"\x11ReadRouteResponse\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\fR\n" +
 	"deliveries\x12)\n" +
 	"\x04head\x18\x02 \x01(\v2\x15.ferry.ledger.v1.HeadR\x04head\x12%\n" +
-	"\x0eunproved_since\x18\x03 \x01(\fR\runprovedSince\"(\n" +
+	"\x0eunproved_since\x18\x03 \x01(\fR\runprovedSince\x12\x18\n" +
+	"\aopening\x18\x04 \x01(\fR\aopening\"(\n" +
 	"\x10RotationsRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\fR\x05since\"1\n" +
 	"\x11RotationsResponse\x12\x1c\n" +
