@@ -1,6 +1,7 @@
 package route
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -56,18 +57,19 @@ func (r Receiver) open(verifiers *Verifiers, untrusted *Announcement) (Receiver,
 	}
 	trusted := Trust{Network: r.Network, Ledger: r.Source, Root: r.Root}
 	rotatedAt := trusted.Advance(verifiers, 0, untrusted.rotations)
-	// A root is checked before it is used, as that of a segment is.
-	if err := verifiers.CheckRoot(trusted.Root); err != nil {
-		return r, fmt.Errorf("%w: %w", ErrProof, err)
+	if trusted.Root.Equal(r.Root) {
+		return r, ErrReplay
 	}
 	attested, err := verifiers.Check(trusted.Root, ReadProof(new(codec.NewReader(untrusted.proof))))
-	switch {
-	case err != nil:
+	if err == nil && attested.Height <= rotatedAt {
+		err = errors.New("it is from before its validators took over")
+	}
+	// A root's keys are slow to check, so that comes last.
+	if err == nil {
+		err = verifiers.CheckRoot(trusted.Root)
+	}
+	if err != nil {
 		return r, fmt.Errorf("%w: the first seal of %s: %w", ErrProof, r.Source, err)
-	case trusted.Root.Equal(r.Root):
-		return r, ErrReplay
-	case attested.Height <= rotatedAt:
-		return r, fmt.Errorf("%w: the first seal of %s is from before its validators took over", ErrProof, r.Source)
 	}
 	r.Root, r.Key = trusted.Root, r.Key.After(trusted.Root)
 	return r, nil
