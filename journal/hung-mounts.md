@@ -9,3 +9,5 @@ A node that gets only `SIGKILL` at such a moment closes nothing, and its success
 `TestANodeThatIsKilledBesideAHungMountStartsAgain` shows it. That takes root and `/dev/fuse`, so CI does not run it: give `-mounts` to `go test ./harness/sites`.
 
 With off-site blocks declined, the other five validators that were killed were ready again in 0.6 to 1.0 s while the mount hung. Three of them had lost their data.
+
+A thread with a table of files of its own was weighed later, since the ports and locks would then close without it. It was not built. Go's runtime uses its poller's descriptors from any thread, and may close a file from another.

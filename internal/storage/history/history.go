@@ -150,8 +150,9 @@ type History struct {
 	// due has the spans to be tended again, and opinions the digest of each old page that the state has yet to enter.
 	due      spanSet[*shortage]
 	opinions spanSet[route.Hash]
-	// checked says that checkNotes has succeeded.
-	checked atomic.Bool
+	// checked says that checkNotes has succeeded, and checking is held while it runs.
+	checked  atomic.Bool
+	checking sync.Mutex
 	// covered is the height that coveredKind has, and covering is held to raise it.
 	covered  atomic.Uint64
 	covering sync.Mutex

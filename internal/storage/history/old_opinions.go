@@ -52,8 +52,11 @@ func (s *search) opine() error {
 }
 
 // checkNotes starts the scrubber afresh if the blocks were put back without the notes, whose opinions may then be of
-// another history. Two histories differ from some block on, so the last opinion answers for all.
+// another history. Two histories differ from some block on, so the last opinion answers for all. It must therefore come
+// before any is made again.
 func (h *History) checkNotes() (err error) {
+	h.checking.Lock()
+	defer h.checking.Unlock()
 	if h.checked.Load() {
 		return nil
 	}

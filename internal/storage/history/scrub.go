@@ -30,6 +30,9 @@ var errForeign = errors.New("this node's copy is of another history than the led
 
 // tend gives the node's disk and the archive whatever each lacks of a span, from any sound copy.
 func (h *History) tend(ctx context.Context, span uint64) error {
+	if err := h.checkNotes(); err != nil {
+		return err
+	}
 	s := h.search(ctx, span)
 	failure := s.unlisted
 	if failure == nil && !s.entered && h.isComplete(span) {
