@@ -143,6 +143,7 @@ type Block struct {
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
 	// that operations made beside their own.
 	produced, sendsWrote int
+	writing              writing
 	// worked counts the steps of queued work that were taken before End.
 	worked int
 	// appointmentTurns is how many more steps may go to timers and abandoned calls.
@@ -174,6 +175,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptVersions()
 	block.adoptModules()
 	block.adoptPace()
+	block.writing = block.newWriting()
 	block.readClock()
 	block.noteDoubt(lastRules)
 	block.noteMarksBegin(lastRules)

@@ -26,8 +26,6 @@ const (
 	maxOneLogBytes = MaxWrittenBytes - 1<<10
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
-	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
-	writeParts = 8
 )
 
 // handlerContext implements contract.Context. It holds a run's effects back until the run has
@@ -182,8 +180,9 @@ func (h *handlerContext) commit() {
 	if len(h.writes) > 1 {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	}
+	// Logs stay in their block, and count toward its bytes in full.
 	logged := len(b.events.Logs) - h.logsFrom
-	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
+	if size := logged + b.writing.count(h, max(0, h.written-logged)); !h.queued {
 		b.sendsWrote += size + h.sentBytes
 	} else {
 		b.produced += size
@@ -323,7 +322,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	var busy bool
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
-		call, refusal = h.reserve(&op, t)
+		call, refusal = h.reserveOwn(&op, t)
 		busy = refusal.Code == event.Full && !h.metUnheard && b.waitsForList(t) && h.mustNotWait(t.pair)
 	})
 	if busy {

@@ -48,8 +48,8 @@ type Contract struct {
 	// ReadsTerms says that Propose and Prepare check what they are given against Deal.Terms. The other legs count on
 	// that, so without it the contract refuses every deal that has terms.
 	ReadsTerms bool
-	// ReadsAttachments says that Execute and Prepare heed Call.Attachments. Without it the contract refuses every call
-	// that has any, and none of their documents is fetched.
+	// ReadsAttachments says that Execute and Prepare heed Call.Attachments. Without it every call that has any
+	// fails with no_attachments, and none of their documents is fetched.
 	ReadsAttachments bool
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error
@@ -102,9 +102,9 @@ type Context interface {
 	Delete(key string)
 	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
 	// not run for it. Backpressure gives ErrBusy, or an error that wraps ErrNotReady. A Callback or Rollback
-	// should record any error and return nil, or a peer that has left holds up its pair's later outcomes. If it,
-	// or a Commit, Abort or Abandon, fails while the peer is suspended, frozen or full, it is run again at once.
-	// The call is then saved, and waits.
+	// should record any error and return nil, or a peer that is retiring holds up its pair's later outcomes. If it,
+	// or a Commit, Abort or Abandon, fails while the peer is suspended, frozen, full or gone, it is run again at once.
+	// The call is then saved, and waits or is rolled back.
 	Send(Request) (Call, error)
 	// Defer leaves the long call of this Execute pending, if the handler succeeds. Its writes stay, its result is
 	// dropped, and the pair goes on. For any other call it returns ErrNotLong. In Prepare it puts off the leg's vote.
