@@ -146,6 +146,8 @@ type Config struct {
 	generation generation.Generation
 	// skew is how wrong the machine's clock is from the start, in tests.
 	skew time.Duration
+	// keepsRelays has a slow node send no relay away, in tests that use one stream to one node.
+	keepsRelays bool
 }
 
 func (c *Config) self() Node {

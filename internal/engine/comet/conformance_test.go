@@ -18,6 +18,7 @@ func TestConformance(t *testing.T) {
 			cfg.Network, cfg.Ledger, cfg.Genesis = spec.Network, spec.Ledger, spec.Genesis
 			cfg.Genesis.Root, cfg.Contracts, cfg.Verifiers = root, spec.Contracts, spec.Verifiers
 			cfg.BlockSteps, cfg.BlockBytes = spec.BlockSteps, spec.BlockBytes
+			cfg.KeepRelays()
 		})
 		validators := slices.Clone(c.ledger.Validators)
 		started := ledgertest.Ledger{

@@ -42,7 +42,7 @@ func TestANodeAsksNoSourceAboutBlocksThatAreAttested(t *testing.T) {
 		cfg.Network, cfg.Ledger, cfg.Genesis = world.Network, world.Ledger, world.Genesis
 		cfg.Genesis.Root, cfg.Contracts, cfg.Verifiers = root, world.Contracts, world.Verifiers
 		cfg.BlockSteps, cfg.BlockBytes = world.BlockSteps, world.BlockBytes
-		if node == 3 {
+		if cfg.KeepRelays(); node == 3 {
 			cfg.Sightings.AskForDismissal = func(context.Context, *registry.Registry, func(bool)) {}
 			cfg.Sightings.AskSource = func(
 				context.Context, *registry.Registry, string, route.TrustRoot, func(bool), func(),

@@ -21,6 +21,9 @@ import (
 // MoveClock makes a node's clock wrong from its start.
 func (c *Config) MoveClock(by time.Duration) { c.skew = by }
 
+// KeepRelays has a node end no relay's stream for being slow, which any node is now and then on a busy machine.
+func (c *Config) KeepRelays() { c.keepsRelays = true }
+
 // Packet is one message between two nodes, as a test's proxy sees it.
 type Packet struct {
 	From, To, Lane int

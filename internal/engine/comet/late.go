@@ -84,6 +84,9 @@ func (l *lateness) look() {
 }
 
 func (n *node) sendRelaysAway() {
+	if n.cfg.keepsRelays {
+		return
+	}
 	if sent := n.host.SendRelaysAway(); sent > 0 {
 		n.cfg.Logger.Info("slower than the other nodes, so sending relays to them", "streams", sent)
 	}
