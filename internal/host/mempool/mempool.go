@@ -351,7 +351,7 @@ func (p *Pool) extend(l *lane, e entry) error {
 	return nil
 }
 
-// extendKey queues the announcement of a later key, or an opening, among the peer's deliveries, which may change its trust root.
+// extendKey queues a later key or an opening among the peer's deliveries, which may change its trust root.
 func (p *Pool) extendKey(l *lane, e entry) error {
 	next, err := l.pending.Hear(p.config.Verifiers, e.tx.Announcement)
 	if err != nil {
