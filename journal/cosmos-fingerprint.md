@@ -19,3 +19,7 @@ No fingerprint can last much longer, since a root's stake may have unbonded by i
 
 Suppose that it did not. A fingerprint from a year ago would then also fit the same set with today's expiry, and a node could serve that root after the set had unbonded. The newcomer has nothing else to go by, so it would trust keys that have no stake (R22).
 So whatever admits a newcomer must change within the unbonding time. A second digest that is only for comparing two members could last, and is not built.
+
+The first option was later [built](../experiments/dateless-fingerprint/README.md), to be sure. On real processes it made `chains/renewed-root-changes-the-fingerprints` right: the fingerprint stayed, and the join succeeded.
+But `TestNoNodeCanLengthenTheRootOfAFingerprint` then failed, since a fingerprint from a year ago admitted the same keys with a fresh expiry. That trades a nuisance for forged calls, so it was not kept.
+A proof of the renewals since would not help, because the unbonded keys could sign it.

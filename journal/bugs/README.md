@@ -304,6 +304,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [gateway-answers-from-a-block-that-it-has-not-noted](gateway-answers-from-a-block-that-it-has-not-noted.md): A gateway answered from blocks of which it was no witness.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-hangs-at-its-start](gateway-hangs-at-its-start.md): A gateway whose nodes left during its start waited for them in silence.
+- [gateway-misses-its-only-nodes-new-key](gateway-misses-its-only-nodes-new-key.md): A gateway that missed its only node's new key reaches nothing.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gateway-with-a-hung-disk-keeps-its-workers](gateway-with-a-hung-disk-keeps-its-workers.md): A gateway with a hung disk kept its workers.
@@ -462,6 +463,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [members-answers-exhaust-admins-memory](members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
 - [members-lists-swell-the-shelf](members-lists-swell-the-shelf.md): One member's lists swelled an object of the archive.
+- [members-rotation-shuts-a-newcomers-route](members-rotation-shuts-a-newcomers-route.md): A member's rotation before it admitted a newcomer shut that route.
 - [misdated-copy-ends-restarted-validators](misdated-copy-ends-restarted-validators.md): One validator's misdated copies ended a restarted node.
 - [missed-key-spreads-slowly](missed-key-spreads-slowly.md): A relay that missed a change of key spread it slowly.
 - [mistakes-break-json-and-exit-codes](mistakes-break-json-and-exit-codes.md): Some mistakes on the command line broke the rules for scripts.
@@ -498,7 +500,6 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
 - [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
-- [members-rotation-shuts-a-newcomers-route](members-rotation-shuts-a-newcomers-route.md): A member's rotation before it admitted a newcomer shut that route.
 - [newcomers-rotation-shuts-its-route](newcomers-rotation-shuts-its-route.md): A newcomer's rotation before its admission shut its route.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.

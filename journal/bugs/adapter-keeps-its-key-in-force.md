@@ -11,3 +11,6 @@ Asking over a third of the adapters to call a key lost was rejected. It does not
 key that it gave to one that has left.
 
 `TestOneOfTwoAdaptersCannotKeepItsOwnKeyInForce` shows it.
+
+No fix is left for two adapters. If one of them may lie, a reader that hears only one cannot tell whether the sound one is down or the liar is, so it must wait or be open to a lie.
+A third adapter is the cure, and gateways now refuse fewer off loopback.

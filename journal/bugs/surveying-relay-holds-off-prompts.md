@@ -9,3 +9,7 @@ part of a large roster is alive. Enough faulty keys to make up a fleet's rate of
 
 Summonses have since replaced prompts, and no relay's word puts one off (`TestR16ManyFaultyRelaysKeepNoOtherFromBeingSummoned`). But a node can summon only the relays that attend it.
 `TestR16ALastSoundRelaySoonFindsTheOneLedgerWhoseRelaysCarryNothing` shows what is left, as an expected failure.
+
+A fix was weighed again, and not built. The sound relay has a stream to none of that ledger's nodes, and all who do are faulty, so nothing that exists can bring it the news.
+Either it visits every ledger often, at a cost that follows the network's size while nothing waits, or the ledger's nodes dial all other ledgers to have their relays summoned.
+The second would work. It is a new service between nodes, which needs a ration of its own, since any faulty node could use it to summon the whole fleet.

@@ -75,6 +75,7 @@ func TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum(t *testing.T) {
 	port.Eventually("admin node add port port.node2 "+spareAddress(port)+" --consensus "+spareAddress(port),
 		"record: 1")
 	bank, approve := joined(t, "bank", rollOf(port), "--engine", "sim")
+	bank.Succeeds("admin show bank")
 	port.Expect(approve, 0)
 	port.Eventually("call port/echo bank/echo", "executed")
 

@@ -64,6 +64,7 @@ func TestANewcomerGetsTheCallsOfAMemberThatRotatedBeforeAdmittingIt(t *testing.T
 			port := soleMember(t, "--engine", "comet", "--validators", "1")
 			bank, approve := joined(t, "bank", rollOf(port),
 				"--engine", engine, "--validators", "1", "--block-ms", "100")
+			bank.Succeeds("admin show bank")
 			port.Expect("admin rotate port", 0)
 			port.Expect(approve, 0)
 			port.Eventually("call port/echo bank/echo", "executed")
