@@ -468,6 +468,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [module-hash-depends-on-the-checkout](module-hash-depends-on-the-checkout.md): A module's hash depended on where Ferry was checked out, and a vendored contract did not build.
 - [module-traps-after-any-timer](module-traps-after-any-timer.md): A Go module trapped at a collection after any timer.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
@@ -497,6 +498,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
 - [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
+- [newcomers-rotation-shuts-its-route](newcomers-rotation-shuts-its-route.md): A newcomer's rotation before its admission shut its route.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
@@ -513,6 +515,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
 - [old-binary-undoes-a-move](old-binary-undoes-a-move.md): Release 0.7.0 undid a move of the bucket.
 - [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
+- [old-gateway-fails-unnamed](old-gateway-fails-unnamed.md): A gateway that was left out of an upgrade failed requests, and nothing named it.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -594,6 +597,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [passed-over-payment-is-spent-again](passed-over-payment-is-spent-again.md): After `ferry.pass_over`, a new call could spend what the failing event had paid.
 - [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
+- [patrol-hides-stale-notes](patrol-hides-stale-notes.md): The patrol could hide that a node's notes were of another history.
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
