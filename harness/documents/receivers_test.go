@@ -19,6 +19,9 @@ import (
 	"tidewater.example/ferry/internal/wire/document"
 )
 
+// share is how many of a relay's places one peer can have.
+const share = switchboard.RelayErrands * 3 / 4
+
 // lendLarge has port send a large document to a member whose gateways are down, and returns the fetch for it.
 func (w *world) lendLarge(to string) *carriagev1.FetchRequest {
 	w.Stop(to+".gateway0", to+".gateway1")
@@ -78,7 +81,7 @@ func TestMembersThatStopReadingHoldUpNoneOfTheirSendersOtherDocuments(t *testing
 	var begun atomic.Int64
 	w.hoard("customs.gateway0", "customs", customs, &begun)
 	w.hoard("depot.gateway0", "depot", depot, &begun)
-	w.Until("they have had all the places", func() bool { return begun.Load() >= switchboard.RelayErrands })
+	w.Until("both have had their shares, which do not fit together", func() bool { return begun.Load() >= 2*share })
 	w.expectSmallToCross()
 }
 
@@ -88,6 +91,6 @@ func TestOneMembersFetchesLeavePlacesAtItsSender(t *testing.T) {
 	w := start(t, nil, testnet.Ledger("bank"))
 	var begun atomic.Int64
 	w.hoard("relay-0", "port", w.lendLarge("customs"), &begun)
-	w.Until("customs has its share", func() bool { return begun.Load() >= switchboard.RelayErrands*3/4 })
+	w.Until("customs has its share", func() bool { return begun.Load() >= share })
 	w.expectSmallToCross()
 }

@@ -8,6 +8,6 @@
 
 **Fix.** After a failure, a gateway asks that peer only for a manifest until one comes. Such a probe counts against its peer alone, at the gateway, the node and the relay. All 60 calls are now executed, the slowest in 3.7 s.
 
-**Cost.** One more round trip after each failure. A peer that answers the probe and then trickles still holds places, though [never all](slow-receiver-stops-its-senders-documents.md).
+**Cost.** One more round trip after each failure. A peer that answers the probe and then trickles still holds places, though only [its share](slow-receiver-stops-its-senders-documents.md).
 
 **Tests.** `TestManyMembersThatHangHoldUpNoOthersDocuments` and `TestProbesOfLendersThatHangTakeOnlyTheirOwnPlaces`.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	carriagev1 "tidewater.example/ferry/api/ferry/carriage/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -111,16 +112,25 @@ func TestProbesOfLendersThatHangTakeOnlyTheirOwnPlaces(t *testing.T) {
 	})
 }
 
-func TestOneLenderThatHangsAfterItsProbesLeavesPlaces(t *testing.T) {
+// fetchBeside fetches from port while some lenders have as many errands as they can get, and supply none.
+func fetchBeside(t *testing.T, banks int) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDepot(t)
 		d.relay(onlyPortAnswers)
-		for range sideErrands {
-			go func() { _ = d.fetch("bank", 4) }()
+		for n := range banks * RelayErrands {
+			go func() { _ = d.fetch(fmt.Sprint("bank", n%banks), 4) }()
+			synctest.Wait()
 		}
-		synctest.Wait()
-		if err := d.fetch("port", 4); err != nil {
-			t.Error(err)
-		}
+		err = d.fetch("port", 4)
 	})
+	return err
+}
+
+func TestLendersThatHangAfterTheirProbesLeaveAPlace(t *testing.T) {
+	for banks := 1; banks < 12; banks++ {
+		if err := fetchBeside(t, banks); err != nil {
+			t.Errorf("beside %d: %v", banks, err)
+		}
+	}
+	openbug.Shows(t, "Several peers that trickle documents can hold up the others'", fetchBeside(t, 12))
 }

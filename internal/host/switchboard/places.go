@@ -3,9 +3,9 @@ package switchboard
 // All of this file needs the board's lock.
 
 const (
-	// RelayErrands bounds what one relay fetches at once, and what it supplies.
+	// RelayErrands is the places for what one relay fetches at once, and for what it supplies.
 	RelayErrands = 8
-	// ownerErrands bounds the fetches of one member's relays, and sideErrands those of all relays, or of all gateways.
+	// ownerErrands is those for one member's relays' fetches, and sideErrands for all relays', or all gateways'.
 	ownerErrands, sideErrands = 2 * RelayErrands, 64
 	// lenderProbes bounds the gateways' probes of one lender.
 	lenderProbes = 2 * RelayErrands
@@ -20,10 +20,15 @@ func (b *Board) count(counts func(*errand) bool) (n int) {
 	return n
 }
 
-// fits reports whether an errand fits among so many places, which some errands share. One peer's leave a quarter.
+// fits reports whether an errand fits among so many places, which some errands share. One peer's leave a quarter, and
+// there are half as many again for peers that have none.
 func (b *Board) fits(asked *errand, places int, shares func(*errand) bool) bool {
-	return b.count(func(e *errand) bool { return !e.aside && shares(e) }) < places &&
-		b.count(func(e *errand) bool { return !e.aside && shares(e) && e.peer == asked.peer }) < places-places/4
+	taken := b.count(func(e *errand) bool { return !e.aside && shares(e) })
+	own := b.count(func(e *errand) bool { return !e.aside && shares(e) && e.peer == asked.peer })
+	if own == 0 {
+		return taken < places+places/2
+	}
+	return taken < places && own < places-places/4
 }
 
 func (b *Board) hasRoomFor(asked *errand) bool {
