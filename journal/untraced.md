@@ -16,6 +16,16 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 - Four later dismissals from one node erase its first order.
 - A hung `reserve` whose calls have short timeouts may escape the ration of connections.
 - A new archive that has no folder yet is not guarded against an unmount.
+- A block that is damaged on a node has a minute to come from a sibling, however large it is. A limit on silence alone would let a faulty sibling trickle for hours, ahead of the archive.
+
+## Two stops that a second look did not explain
+
+No log of either was kept. A model looked again, and found no cause.
+
+**The call after a node's removal.** Its relay had been silent, so the relay's change of topology was read for a deadlock or a lost track. Links are closed under the lock that makes them, a track on a closed link retires at its next event, and the source summons a relay again in any case.
+
+**[The benchmark that stood still](gray-shares.md#a-minute-with-no-disk) after a burst of large calls.** Bursts of 210 MB of calls and of 840 MB of results between two CometBFT ledgers drained without such a stop, on four cores of an overloaded machine. So did 36 backlogs of 20 MB among 12 simulated ledgers.
+That is one run or two of each, and none had 40 ledgers.
 
 ## The replay that stood still
 

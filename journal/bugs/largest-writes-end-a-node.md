@@ -10,9 +10,10 @@ A tester had read that such a block can also outgrow the 512 MiB that one node c
 | Peak MiB of the node, one run each | Before | After |
 |---|---|---|
 | `block_mib` 32 | 1,930 | 830 |
-| `block_mib` 96 | ended | 819 |
+| `block_mib` 96 | ended | 813 |
+| `block_mib` 32, under rules 7 | not run | 1,360 |
 
-The same trial ended no process with the largest logs, results and handlers' calls. [A relay's backlogs](backlogs-end-a-relay.md) were the other find.
+The same trial ended no process with the largest logs, results, payloads and handlers' calls. The fullest were a relay at 224 MiB and a gateway at 752, both at a `block_mib` of 96. [A relay's backlogs](backlogs-end-a-relay.md) were the other find.
 
 **Cost.** At the default, a contract that writes much to different keys gets three eighths of the runs that it had in a block. Under rules 7, a ledger with a `block_mib` well above the default can still make such blocks.
 
