@@ -66,6 +66,7 @@ const (
 	tagRecordRation = '1' // member: when its ration of records will be whole again
 	tagDocuments    = '+' // see documents.go
 	tagModulePart   = '&' // contract, module, index: a part of its code
+	tagWithdrawal   = '#' // service: how many of its keys are listed as withdrawn; service, number: one of them
 	tagEndedKeys    = 'X' // position: dated keys that wait to be forgotten
 	tagSessions     = 'Y' // position: a session that waits to be forgotten
 )

@@ -328,6 +328,7 @@ func (b *Block) save(s *send) {
 }
 
 func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
+	unheard := b.env.Unheard.among(op.MeantLedgers())
 	switch known := b.keyed(id, op.Service, op.Key); {
 	case known.saved():
 		return b.known(&known)
@@ -335,13 +336,14 @@ func (b *Block) withdraw(op *txn.Op, id *keyID) event.Result {
 		return event.Result{Code: event.Forgotten}
 	case known.barred:
 		return event.Result{Code: event.Done}
-	case b.env.Unheard.MayHaveKey(op.Key):
-		return refuseForUnheard(b.env.Unheard.Peers[0])
+	case unheard.MayHaveKey(op.Key):
+		return refuseForUnheard(unheard.Peers[0])
 	}
 	// The key is barred even if its service is not registered yet, since an earlier attempt may still be on its way.
 	bar := b.barOf(op)
 	b.store.Set(b.keys.whole(id.bytes[:]), bar)
 	b.noteKey(id)
+	b.listWithdrawal(op, id)
 	// A date far ahead would hold up the queue, and then raise the horizon over every honest key.
 	if id.dated() && !b.postdated(id) {
 		b.forgetLater(id)

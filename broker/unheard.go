@@ -31,6 +31,14 @@ func (u Unheard) MayHaveKey(key string) bool {
 	return len(u.Peers) > 0 && !isLater && !txn.IsFenceKey(key)
 }
 
+// among leaves only those of some ledgers, unless none is given.
+func (u Unheard) among(ledgers []string) Unheard {
+	if len(ledgers) > 0 {
+		u.Peers, u.Others = slices.DeleteFunc(ledgers, func(name string) bool { return !u.Has(name) }), false
+	}
+	return u
+}
+
 // unheardRetryAfter is how often a node asks such peers.
 const unheardRetryAfter = 5 * time.Second
 

@@ -33,6 +33,18 @@ func TestB1ABlockGivesNoIndexAndBarsNoKeyThatAnUnheardPeerMayHave(t *testing.T) 
 	f.codes(f.a.Do(fence, other), event.Rejected, event.Saved)
 }
 
+func TestB1AWithdrawalThatNamesItsCallsLedgersWaitsForNoOther(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Env.Unheard = broker.Unheard{Peers: []string{"b"}}
+	to := func(destinations ...string) txn.Op {
+		op := onKey(txn.Withdraw, "lost")
+		op.Mean(destinations)
+		return op
+	}
+	f.codes(f.a.Do(to("b/app"), to("c/app", "b/app"), to("no name/app"), to("c/app")),
+		event.Full, event.Full, event.Full, event.Done)
+}
+
 func TestB1NoHandlerCanInsistOnACallToAnUnheardPeer(t *testing.T) {
 	f := insisting(t, brokertest.Terms(), noticeToB)
 	toB := func() uint64 { return f.a.View().Routes()[0].Saved }

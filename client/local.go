@@ -57,6 +57,15 @@ func (c *Client) ListOpenPairs(ctx context.Context, name string) iter.Seq2[*ferr
 	})
 }
 
+// ListWithdrawals yields a service's withdrawn keys, oldest first. It leaves out dated keys, fences' keys, and those
+// that were withdrawn before rules 8. It ends after any error.
+func (c *Client) ListWithdrawals(ctx context.Context, name string) iter.Seq2[*ferryv1.CallStatus, error] {
+	return paged(func(from uint64) ([]*ferryv1.CallStatus, uint64, error) {
+		page, err := read(ctx, c, &ferryv1.ListWithdrawalsRequest{Service: name, From: from}, service.ListWithdrawals)
+		return page.GetWithdrawals(), page.GetNext(), err
+	})
+}
+
 // paged yields the items of a listing, whose last page gives zero as the next.
 func paged[Item any](page func(from uint64) (items []*Item, next uint64, _ error)) iter.Seq2[*Item, error] {
 	return func(yield func(*Item, error) bool) {

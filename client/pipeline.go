@@ -279,7 +279,14 @@ func (l *pipeline) withdraw(p *Pending, refused error) {
 
 // settle withdraws a refused call's key, to learn whether an earlier attempt saved it (R7).
 func (c *Client) settle(ctx context.Context, call *ferryv1.Call, refused error) (Saved, *CallError) {
-	status, err := c.Withdraw(ctx, call.From, call.Key)
+	var to []string
+	for _, leg := range call.Legs {
+		to = append(to, leg.To)
+	}
+	if to == nil {
+		to = []string{call.To}
+	}
+	status, err := c.WithdrawTo(ctx, call.From, call.Key, to...)
 	switch {
 	case err != nil:
 		return Saved{},

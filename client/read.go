@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 type service = ferryv1connect.GatewayServiceClient
@@ -34,10 +35,24 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 // An error leaves that open. It matches ErrUnknown if asking again cannot help, though the key may have a call: the
 // ledger has forgotten the key, or has lost the block in which its call ended.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
-	res, err := ask(ctx, c, &ferryv1.WithdrawRequest{Service: from, Key: key}, service.Withdraw)
+	return c.WithdrawTo(ctx, from, key)
+}
+
+// WithdrawTo is Withdraw for a call whose destination is known, or a deal whose legs' are. After a cold start it waits
+// only for those ledgers to answer, where Withdraw waits for every peer.
+func (c *Client) WithdrawTo(ctx context.Context, from, key string, to ...string) (*ferryv1.CallStatus, error) {
+	req := &ferryv1.WithdrawRequest{Service: from, Key: key}
+	for _, destination := range to {
+		req.To = append(req.To, strings.ToValidUTF8(destination, "?"))
+	}
+	res, err := ask(ctx, c, req, service.Withdraw)
 	c.hear(res.GetHeight())
 	return res.GetCall(), err
 }
+
+// FenceKey is a key for Call.Unless, under which rules 8 save no call. So it can be looked up and withdrawn even while
+// a ledger waits for a peer after a cold start.
+func FenceKey(number uint64) string { return txn.FenceKey(number) }
 
 // Cancel asks the destination to roll a saved call back. Its outcome tells whether that came in time.
 // After an attempt that went unanswered, any error matches ErrUnknown.

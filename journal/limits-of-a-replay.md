@@ -32,11 +32,11 @@ That also closed a hole which nobody had listed: the replay ends before such a t
 | Run them after the replay, as 0.7.0 does | This is left for rules 7, as a known issue. It can spend money twice too, but needs a new call that arrives before the trigger has run, and it stops no replay. A storm of 12 restores with such triggers ended with two of their calls unbooked as strays, and four pairs waiting in doubt for the operator. |
 | **Have the ledger say which block withdrew the key, and run them at its end** | Chosen, under rules 8. Both attempts had taken for granted that no block dates such a row. One did, and only the key's record failed to say so. |
 
-The trigger first ran just after that block, as an outcome's does after its own, so the place is as good as any other event's. Before each event, a replay now looks up every row that has no known call: at first all of the outbox, and then those that code has made again. It keeps one snapshot of what it has looked at, where the first fix marked each row and crowded out its own look-ups.
+The trigger first ran just after that block, as an outcome's does after its own, so the place is as good as any other event's. Before each event, a replay at first looked up every row that has no known call: at first all of the outbox, and then those that code has made again. It keeps one snapshot of what it has looked at, where the first fix marked each row and crowded out its own look-ups.
 
 The storm passed with two seeds: 12 and 11 restores, and 14,089 calls with nothing wrong. So did both scripts that had undone the first fix. A third seed failed: nine refused rows were still unanswered after its 100 s, with no stray or problem. A pair's refused rows leave one at a time, and none leaves in a replay, so the storm builds a backlog. Given longer, that seed drained in 80 s with its books right, against 15 s with no restore. That slowness is not mended.
 
-The cost is that a replay beside 150,000 unsent rows took 32 s on four busy cores, against 2 s for 0.7.0 on another day. Each withdrawn key takes a few more bytes. A row that is cancelled out of turn can still be placed late, behind an earlier row of its pair that was withdrawn after it.
+The cost was that a replay beside 150,000 unsent rows took 32 s on four busy cores, against 2 s for 0.7.0 on another day. Each withdrawn key takes a few more bytes. A row that is cancelled out of turn can still be placed late, behind an earlier row of its pair that was withdrawn after it.
 
 **A `reserve` whose call was decided late, or not yet.** This is still open. None of these was built.
 
@@ -45,6 +45,19 @@ The cost is that a replay beside 150,000 unsent rows took 32 s on four busy core
 | Hold the pair's later outcomes until `reserve` has run again | For an undecided call that is new work, and no record says whether the lost database had reserved it. It may spend what a held outcome's trigger had paid, which is worse than the disorder. |
 | Let the row leave only after its call's verdict | A call that was offered early may never arrive. One faulty caller could then stop a pair to a third member until a deadline of its choice. |
 | Recognize the maker by hashing each call's `id`, as a default key is drawn | It proves that the lost database had reserved that call, so it is safe. But it does nothing for the app's own keys. It needs offers during a replay, and all of the pair's earlier calls reserved out of the ledger's order. It is the one to try next. |
+
+## Finding the withdrawn rows
+
+Those look-ups [halted a replay in two ways](bugs/replay-needs-every-unsent-row-denied.md). Only the last option was built.
+
+| Option | Judgement |
+|---|---|
+| Look each pair up only as far as its first unknown row | Refusals come in turn, but any row can have been cancelled, and the restore may have lost the cancel. It needs one denial too. |
+| Look rows up in large batches that deny nothing | The cost still follows the backlog. |
+| Make a withdrawal an event of the stream of outcomes | The cursor would bound the work. But every withdrawal would pass through the inbox with no restore too, racing the refusal that has its reason, and the history would need another index. |
+| **List each service's withdrawn keys in the ledger's state** | Chosen. One request has 4,096 of them. |
+
+The list is read from its start, since a row may have been withdrawn long before the backup and have had no outcome yet. Rows are now placed in the order of their withdrawals, so one that was cancelled out of turn is no longer late.
 
 ## Books that differ from what the caller was told
 

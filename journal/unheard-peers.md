@@ -37,7 +37,7 @@ A tester then paused a gateway from the snapshot until after the boot. It had se
 Keys now wait for as long as any peer is unheard. The connector's place is found by keys that never have a call, so those are exempt, and its database goes on. A key that is dated over a minute after the start is exempt too, since no lost block could have taken it. That rests on the clock, but it only opens what used to be open to every key.
 Gateways keep their own refusals of calls, which are all that rules 7 have.
 
-That bred a stall. A connector looks up its unsent rows until it has checked for a restore, and waited for those answers for as long as the peer stayed down. It now gives them up once the check is over, which `TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown` shows. A real replay does wait for the peer, if it has a row with no known call.
+That bred a stall. A connector looks up its unsent rows until it has checked for a restore, and waited for those answers for as long as the peer stayed down. It now gives them up once the check is over, which `TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown` shows. A real replay [waited for the peer](bugs/replay-needs-every-unsent-row-denied.md) too, and so did [a cancelled row's pair](bugs/withdrawal-waits-for-an-unrelated-peer.md).
 
 `TestTheNodesRefuseACallToAnUnheardPeerFromAGatewayThatRanOn` and the tests in `broker/unheard_test.go` show it. The tester's script gave index 2 twice before, and is refused now.
 

@@ -34,6 +34,7 @@ var storiesSince = map[uint32]map[string]story{
 		"named admins":                  {play: namedAdmins},
 		"stray document":                {play: strayDocument},
 		"unheard peers":                 {play: unheardPeers},
+		"withdrawal for a call":         {play: withdrawalForACall},
 		"endorsed without consents":     {play: endorsedWithoutConsents},
 		"first record of former admins": {play: firstRecordOfFormerAdmins},
 	},
@@ -59,6 +60,15 @@ func longCalls(w *world) {
 func withdrawnInvocation(w *world) {
 	op := txn.Op{Kind: txn.Invoke, Service: "app", Key: "k", Body: []byte("done")}
 	w.do(w.b, about(txn.Withdraw, op), op)
+}
+
+func withdrawalForACall(w *world) {
+	op := txn.Op{Kind: txn.Withdraw, Service: "app", Key: "k"}
+	w.a.Env.Unheard.Peers = []string{"b"}
+	for _, to := range []string{"b/app", "c/app"} {
+		op.Mean([]string{to})
+		w.do(w.a, op)
+	}
 }
 
 func pace(w *world) {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -114,8 +115,8 @@ func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) 
 }
 
 // change submits a Withdraw or Cancel, and returns the call's record as of its block.
-func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string) (*ferryv1.CallStatus, uint64, error) {
-	e := submit.Entry{Op: txn.Op{Kind: kind, Key: key}}
+func (g *gateway) change(ctx context.Context, service string, op txn.Op) (*ferryv1.CallStatus, uint64, error) {
+	e, key := submit.Entry{Op: op}, op.Key
 	e.Op.Service, e.Failure = grantOf(ctx).service(service)
 	e.Check(0)
 	// The call may be saved just behind its cancel, in the same block.
@@ -153,12 +154,16 @@ func failureOfChange(r submit.Reply, held bool) *ferryv1.Failure {
 
 // Withdraw implements the API.
 func (g *gateway) Withdraw(ctx context.Context, req *ferryv1.WithdrawRequest) (*ferryv1.WithdrawResponse, error) {
-	status, height, err := g.change(ctx, txn.Withdraw, req.Service, req.Key)
+	op := txn.Op{Kind: txn.Withdraw, Key: req.Key}
+	if g.access.Load().rules >= registry.GuardedRules {
+		op.Mean(req.To)
+	}
+	status, height, err := g.change(ctx, req.Service, op)
 	return &ferryv1.WithdrawResponse{Height: height, Call: status}, err
 }
 
 // Cancel implements the API.
 func (g *gateway) Cancel(ctx context.Context, req *ferryv1.CancelRequest) (*ferryv1.CancelResponse, error) {
-	status, height, err := g.change(ctx, txn.Cancel, req.Service, req.Key)
+	status, height, err := g.change(ctx, req.Service, txn.Op{Kind: txn.Cancel, Key: req.Key})
 	return &ferryv1.CancelResponse{Height: height, Call: status}, err
 }

@@ -61,6 +61,22 @@ func (g *gateway) ListOpenPairs(
 	return &ferryv1.ListOpenPairsResponse{Height: res.Height, Pairs: res.Pairs, Next: res.Next}, nil
 }
 
+// ListWithdrawals implements the API.
+func (g *gateway) ListWithdrawals(
+	ctx context.Context, req *ferryv1.ListWithdrawalsRequest,
+) (*ferryv1.ListWithdrawalsResponse, error) {
+	service, failure := g.registered(ctx, req.Service)
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	wanted := &ledgerv1.WithdrawalsRequest{Service: service.Name, From: req.From}
+	res, failure := readInTurn(ctx, g, 0, g.ledger.Withdrawals, wanted)
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	return &ferryv1.ListWithdrawalsResponse{Height: res.Height, Withdrawals: res.Withdrawals, Next: res.Next}, nil
+}
+
 // ListPending implements the API.
 func (g *gateway) ListPending(
 	ctx context.Context, req *ferryv1.ListPendingRequest,

@@ -12,13 +12,14 @@ import (
 
 // unaryReads answer from the ledger's newest block, which may be long after the one that their token was checked at.
 var unaryReads = map[string]bool{
-	ferryv1connect.GatewayServiceLookupProcedure:        true,
-	ferryv1connect.GatewayServicePairsProcedure:         true,
-	ferryv1connect.GatewayServiceQueryProcedure:         true,
-	ferryv1connect.GatewayServiceProveProcedure:         true,
-	ferryv1connect.GatewayServiceListCallsProcedure:     true,
-	ferryv1connect.GatewayServiceListPendingProcedure:   true,
-	ferryv1connect.GatewayServiceListOpenPairsProcedure: true,
+	ferryv1connect.GatewayServiceLookupProcedure:          true,
+	ferryv1connect.GatewayServicePairsProcedure:           true,
+	ferryv1connect.GatewayServiceQueryProcedure:           true,
+	ferryv1connect.GatewayServiceProveProcedure:           true,
+	ferryv1connect.GatewayServiceListCallsProcedure:       true,
+	ferryv1connect.GatewayServiceListPendingProcedure:     true,
+	ferryv1connect.GatewayServiceListOpenPairsProcedure:   true,
+	ferryv1connect.GatewayServiceListWithdrawalsProcedure: true,
 }
 
 // unaryStream refuses a request whose token has ended by the time that all of it has come.

@@ -255,6 +255,15 @@ func (s service) Unsettled(_ context.Context, request *ledgerv1.UnsettledRequest
 	})
 }
 
+func (s service) Withdrawals(
+	_ context.Context, request *ledgerv1.WithdrawalsRequest,
+) (*ledgerv1.WithdrawalsResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.WithdrawalsResponse, error) {
+		page, next := r.Withdrawals(request.GetService(), request.GetFrom())
+		return &ledgerv1.WithdrawalsResponse{Height: r.height, Withdrawals: page, Next: next}, nil
+	})
+}
+
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
 		stuck, order := s.stuckRun()

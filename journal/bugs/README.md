@@ -696,6 +696,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replaced-validators-lock-other-admins-out](replaced-validators-lock-other-admins-out.md): Replacing validators locked the other admins out.
 - [replacement-node-never-learns-of-the-archive](replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
+- [replay-needs-every-unsent-row-denied](replay-needs-every-unsent-row-denied.md): A replay needed the ledger to deny every unsent row.
 - [replay-runs-an-unsaved-rows-trigger-too-early](replay-runs-an-unsaved-rows-trigger-too-early.md): A replay ran an unsaved row's trigger too early.
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
@@ -1036,6 +1037,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
 - [withdraw-denies-an-invocation](withdraw-denies-an-invocation.md): `Withdraw` denied an invocation that had succeeded.
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
+- [withdrawal-waits-for-an-unrelated-peer](withdrawal-waits-for-an-unrelated-peer.md): A cancelled row stopped its pair while another peer was unheard.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
 - [withdrawn-rows-outcome-waits-for-earlier-rows](withdrawn-rows-outcome-waits-for-earlier-rows.md): A cancelled row's outcome waited behind earlier rows, and a replay put it at its withdrawal.

@@ -1808,9 +1808,12 @@ func (x *LookupResponse) GetEarlyVerdict() *EarlyVerdict {
 }
 
 type WithdrawRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The destination of the call that is meant, or those of a deal's legs, as ledger/service. After a cold start the
+	// withdrawal then waits only for those ledgers to answer, and otherwise for every peer.
+	To            []string `protobuf:"bytes,3,rep,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1857,6 +1860,13 @@ func (x *WithdrawRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *WithdrawRequest) GetTo() []string {
+	if x != nil {
+		return x.To
+	}
+	return nil
 }
 
 type WithdrawResponse struct {
@@ -2656,6 +2666,121 @@ func (x *ListOpenPairsResponse) GetNext() uint64 {
 	return 0
 }
 
+type ListWithdrawalsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWithdrawalsRequest) Reset() {
+	*x = ListWithdrawalsRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWithdrawalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWithdrawalsRequest) ProtoMessage() {}
+
+func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
+func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListWithdrawalsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ListWithdrawalsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type ListWithdrawalsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Each has only `key`, `stage` and `withdrawn_height`.
+	Withdrawals []*CallStatus `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWithdrawalsResponse) Reset() {
+	*x = ListWithdrawalsResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWithdrawalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWithdrawalsResponse) ProtoMessage() {}
+
+func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
+func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListWithdrawalsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListWithdrawalsResponse) GetWithdrawals() []*CallStatus {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *ListWithdrawalsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type ListPendingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2667,7 +2792,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2804,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2817,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPendingRequest) GetService() string {
@@ -2721,7 +2846,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2858,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2871,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPendingResponse) GetHeight() uint64 {
@@ -2788,7 +2913,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2925,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2938,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -2870,7 +2995,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3007,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3020,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -2925,7 +3050,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3062,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3075,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2993,7 +3118,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3130,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3143,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3065,7 +3190,7 @@ type InvokeRequest struct {
 
 func (x *InvokeRequest) Reset() {
 	*x = InvokeRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3202,7 @@ func (x *InvokeRequest) String() string {
 func (*InvokeRequest) ProtoMessage() {}
 
 func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3215,7 @@ func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeRequest.ProtoReflect.Descriptor instead.
 func (*InvokeRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InvokeRequest) GetService() string {
@@ -3140,7 +3265,7 @@ type InvokeResponse struct {
 
 func (x *InvokeResponse) Reset() {
 	*x = InvokeResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3277,7 @@ func (x *InvokeResponse) String() string {
 func (*InvokeResponse) ProtoMessage() {}
 
 func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3290,7 @@ func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeResponse.ProtoReflect.Descriptor instead.
 func (*InvokeResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InvokeResponse) GetHeight() uint64 {
@@ -3194,7 +3319,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3331,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3344,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LogsRequest) GetService() string {
@@ -3256,7 +3381,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3393,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3406,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LogsResponse) GetHeight() uint64 {
@@ -3327,7 +3452,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3464,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3477,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Log) GetData() []byte {
@@ -3393,7 +3518,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3530,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3543,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -3438,7 +3563,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3575,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3588,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -3488,7 +3613,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3625,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3638,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 type InfoResponse struct {
@@ -3536,7 +3661,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3673,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3686,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -3661,7 +3786,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3798,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3811,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -3807,7 +3932,7 @@ type UnfinishedRun struct {
 
 func (x *UnfinishedRun) Reset() {
 	*x = UnfinishedRun{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3944,7 @@ func (x *UnfinishedRun) String() string {
 func (*UnfinishedRun) ProtoMessage() {}
 
 func (x *UnfinishedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3957,7 @@ func (x *UnfinishedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRun.ProtoReflect.Descriptor instead.
 func (*UnfinishedRun) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UnfinishedRun) GetPair() *Pair {
@@ -3870,7 +3995,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4007,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4020,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -3942,7 +4067,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4079,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4092,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -4039,7 +4164,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4176,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4189,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -4149,7 +4274,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4286,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4299,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -4254,7 +4379,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4391,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4404,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -4321,7 +4446,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4458,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4471,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -4373,7 +4498,7 @@ type Hands struct {
 
 func (x *Hands) Reset() {
 	*x = Hands{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4510,7 @@ func (x *Hands) String() string {
 func (*Hands) ProtoMessage() {}
 
 func (x *Hands) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4523,7 @@ func (x *Hands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hands.ProtoReflect.Descriptor instead.
 func (*Hands) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Hands) GetRuns() []*RunInHand {
@@ -4420,7 +4545,7 @@ type RunInHand struct {
 
 func (x *RunInHand) Reset() {
 	*x = RunInHand{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4557,7 @@ func (x *RunInHand) String() string {
 func (*RunInHand) ProtoMessage() {}
 
 func (x *RunInHand) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4570,7 @@ func (x *RunInHand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInHand.ProtoReflect.Descriptor instead.
 func (*RunInHand) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RunInHand) GetPair() *Pair {
@@ -4484,7 +4609,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4621,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4634,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -4545,7 +4670,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +4682,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +4695,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -4634,7 +4759,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4771,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4784,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -4689,7 +4814,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4826,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4839,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -4746,7 +4871,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4883,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4896,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
 }
 
 type DisbandRequest struct {
@@ -4783,7 +4908,7 @@ type DisbandRequest struct {
 
 func (x *DisbandRequest) Reset() {
 	*x = DisbandRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4920,7 @@ func (x *DisbandRequest) String() string {
 func (*DisbandRequest) ProtoMessage() {}
 
 func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4933,7 @@ func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandRequest.ProtoReflect.Descriptor instead.
 func (*DisbandRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DisbandRequest) GetService() string {
@@ -4828,7 +4953,7 @@ type DisbandResponse struct {
 
 func (x *DisbandResponse) Reset() {
 	*x = DisbandResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4965,7 @@ func (x *DisbandResponse) String() string {
 func (*DisbandResponse) ProtoMessage() {}
 
 func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +4978,7 @@ func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandResponse.ProtoReflect.Descriptor instead.
 func (*DisbandResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DisbandResponse) GetHeight() uint64 {
@@ -4874,7 +4999,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +5011,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +5024,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{63}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4924,7 +5049,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +5061,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5074,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{64}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{66}
 }
 
 type VerdictsRequest struct {
@@ -4964,7 +5089,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5101,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5114,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{65}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -5026,7 +5151,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5163,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[66]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5176,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{66}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -5117,7 +5242,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5254,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[67]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5267,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{67}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -5391,10 +5516,11 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x04 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12;\n" +
-	"\rearly_verdict\x18\x05 \x01(\v2\x16.ferry.v1.EarlyVerdictR\fearlyVerdict\"=\n" +
+	"\rearly_verdict\x18\x05 \x01(\v2\x16.ferry.v1.EarlyVerdictR\fearlyVerdict\"M\n" +
 	"\x0fWithdrawRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"T\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02to\x18\x03 \x03(\tR\x02to\"T\n" +
 	"\x10WithdrawResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
 	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\";\n" +
@@ -5454,6 +5580,13 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x15ListOpenPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"F\n" +
+	"\x16ListWithdrawalsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"}\n" +
+	"\x17ListWithdrawalsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2\x14.ferry.v1.CallStatusR\vwithdrawals\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\"B\n" +
 	"\x12ListPendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
@@ -5691,7 +5824,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xaa\f\n" +
+	"\fFATE_UNKNOWN\x10\x032\x82\r\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -5704,7 +5837,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\rEarlyVerdicts\x12\x1e.ferry.v1.EarlyVerdictsRequest\x1a\x1f.ferry.v1.EarlyVerdictsResponse0\x01\x12D\n" +
 	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x12J\n" +
 	"\vListPending\x12\x1c.ferry.v1.ListPendingRequest\x1a\x1d.ferry.v1.ListPendingResponse\x12P\n" +
-	"\rListOpenPairs\x12\x1e.ferry.v1.ListOpenPairsRequest\x1a\x1f.ferry.v1.ListOpenPairsResponse\x128\n" +
+	"\rListOpenPairs\x12\x1e.ferry.v1.ListOpenPairsRequest\x1a\x1f.ferry.v1.ListOpenPairsResponse\x12V\n" +
+	"\x0fListWithdrawals\x12 .ferry.v1.ListWithdrawalsRequest\x1a!.ferry.v1.ListWithdrawalsResponse\x128\n" +
 	"\x05Prove\x12\x16.ferry.v1.ProveRequest\x1a\x17.ferry.v1.ProveResponse\x128\n" +
 	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x12;\n" +
 	"\x06Invoke\x12\x17.ferry.v1.InvokeRequest\x1a\x18.ferry.v1.InvokeResponse\x127\n" +
@@ -5732,116 +5866,118 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_ferry_v1_gateway_proto_goTypes = []any{
-	(Encoding)(0),                 // 0: ferry.v1.Encoding
-	(Cause)(0),                    // 1: ferry.v1.Cause
-	(Retry)(0),                    // 2: ferry.v1.Retry
-	(Fate)(0),                     // 3: ferry.v1.Fate
-	(*Call)(nil),                  // 4: ferry.v1.Call
-	(*Leg)(nil),                   // 5: ferry.v1.Leg
-	(*Failure)(nil),               // 6: ferry.v1.Failure
-	(*Answer)(nil),                // 7: ferry.v1.Answer
-	(*Outcome)(nil),               // 8: ferry.v1.Outcome
-	(*EarlyVerdict)(nil),          // 9: ferry.v1.EarlyVerdict
-	(*EarlyVerdictsRequest)(nil),  // 10: ferry.v1.EarlyVerdictsRequest
-	(*EarlyVerdictsResponse)(nil), // 11: ferry.v1.EarlyVerdictsResponse
-	(*CallRequest)(nil),           // 12: ferry.v1.CallRequest
-	(*CallResponse)(nil),          // 13: ferry.v1.CallResponse
-	(*CallBatchRequest)(nil),      // 14: ferry.v1.CallBatchRequest
-	(*CallBatchResponse)(nil),     // 15: ferry.v1.CallBatchResponse
-	(*Plan)(nil),                  // 16: ferry.v1.Plan
-	(*Cut)(nil),                   // 17: ferry.v1.Cut
-	(*CallStreamRequest)(nil),     // 18: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil),    // 19: ferry.v1.CallStreamResponse
-	(*Settled)(nil),               // 20: ferry.v1.Settled
-	(*LookupRequest)(nil),         // 21: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),        // 22: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),       // 23: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),      // 24: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),         // 25: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),        // 26: ferry.v1.CancelResponse
-	(*Cursor)(nil),                // 27: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),       // 28: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),      // 29: ferry.v1.OutcomesResponse
-	(*ListCallsRequest)(nil),      // 30: ferry.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),     // 31: ferry.v1.ListCallsResponse
-	(*EndedCall)(nil),             // 32: ferry.v1.EndedCall
-	(*ListOpenPairsRequest)(nil),  // 33: ferry.v1.ListOpenPairsRequest
-	(*ListOpenPairsResponse)(nil), // 34: ferry.v1.ListOpenPairsResponse
-	(*ListPendingRequest)(nil),    // 35: ferry.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),   // 36: ferry.v1.ListPendingResponse
-	(*ProveRequest)(nil),          // 37: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),         // 38: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),          // 39: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),         // 40: ferry.v1.QueryResponse
-	(*InvokeRequest)(nil),         // 41: ferry.v1.InvokeRequest
-	(*InvokeResponse)(nil),        // 42: ferry.v1.InvokeResponse
-	(*LogsRequest)(nil),           // 43: ferry.v1.LogsRequest
-	(*LogsResponse)(nil),          // 44: ferry.v1.LogsResponse
-	(*Log)(nil),                   // 45: ferry.v1.Log
-	(*PairsRequest)(nil),          // 46: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),         // 47: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),           // 48: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),          // 49: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),         // 50: ferry.v1.OffersRequest
-	(*UnfinishedRun)(nil),         // 51: ferry.v1.UnfinishedRun
-	(*OffersResponse)(nil),        // 52: ferry.v1.OffersResponse
-	(*Run)(nil),                   // 53: ferry.v1.Run
-	(*Offer)(nil),                 // 54: ferry.v1.Offer
-	(*Vote)(nil),                  // 55: ferry.v1.Vote
-	(*Ballot)(nil),                // 56: ferry.v1.Ballot
-	(*VoteRequest)(nil),           // 57: ferry.v1.VoteRequest
-	(*Hands)(nil),                 // 58: ferry.v1.Hands
-	(*RunInHand)(nil),             // 59: ferry.v1.RunInHand
-	(*VoteResponse)(nil),          // 60: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),       // 61: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),      // 62: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),        // 63: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),       // 64: ferry.v1.AppliedResponse
-	(*DisbandRequest)(nil),        // 65: ferry.v1.DisbandRequest
-	(*DisbandResponse)(nil),       // 66: ferry.v1.DisbandResponse
-	(*ReportRequest)(nil),         // 67: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),        // 68: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),       // 69: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 70: ferry.v1.VerdictsResponse
-	(*Decision)(nil),              // 71: ferry.v1.Decision
-	(*structpb.Value)(nil),        // 72: google.protobuf.Value
-	(*Attachment)(nil),            // 73: ferry.v1.Attachment
-	(*Pair)(nil),                  // 74: ferry.v1.Pair
-	(Verdict)(0),                  // 75: ferry.v1.Verdict
-	(Reason)(0),                   // 76: ferry.v1.Reason
-	(*Parent)(nil),                // 77: ferry.v1.Parent
-	(*Deal)(nil),                  // 78: ferry.v1.Deal
-	(*CallStatus)(nil),            // 79: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 80: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 81: ferry.v1.PendingCall
+	(Encoding)(0),                   // 0: ferry.v1.Encoding
+	(Cause)(0),                      // 1: ferry.v1.Cause
+	(Retry)(0),                      // 2: ferry.v1.Retry
+	(Fate)(0),                       // 3: ferry.v1.Fate
+	(*Call)(nil),                    // 4: ferry.v1.Call
+	(*Leg)(nil),                     // 5: ferry.v1.Leg
+	(*Failure)(nil),                 // 6: ferry.v1.Failure
+	(*Answer)(nil),                  // 7: ferry.v1.Answer
+	(*Outcome)(nil),                 // 8: ferry.v1.Outcome
+	(*EarlyVerdict)(nil),            // 9: ferry.v1.EarlyVerdict
+	(*EarlyVerdictsRequest)(nil),    // 10: ferry.v1.EarlyVerdictsRequest
+	(*EarlyVerdictsResponse)(nil),   // 11: ferry.v1.EarlyVerdictsResponse
+	(*CallRequest)(nil),             // 12: ferry.v1.CallRequest
+	(*CallResponse)(nil),            // 13: ferry.v1.CallResponse
+	(*CallBatchRequest)(nil),        // 14: ferry.v1.CallBatchRequest
+	(*CallBatchResponse)(nil),       // 15: ferry.v1.CallBatchResponse
+	(*Plan)(nil),                    // 16: ferry.v1.Plan
+	(*Cut)(nil),                     // 17: ferry.v1.Cut
+	(*CallStreamRequest)(nil),       // 18: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil),      // 19: ferry.v1.CallStreamResponse
+	(*Settled)(nil),                 // 20: ferry.v1.Settled
+	(*LookupRequest)(nil),           // 21: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),          // 22: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),         // 23: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),        // 24: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),           // 25: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),          // 26: ferry.v1.CancelResponse
+	(*Cursor)(nil),                  // 27: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),         // 28: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),        // 29: ferry.v1.OutcomesResponse
+	(*ListCallsRequest)(nil),        // 30: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),       // 31: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),               // 32: ferry.v1.EndedCall
+	(*ListOpenPairsRequest)(nil),    // 33: ferry.v1.ListOpenPairsRequest
+	(*ListOpenPairsResponse)(nil),   // 34: ferry.v1.ListOpenPairsResponse
+	(*ListWithdrawalsRequest)(nil),  // 35: ferry.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil), // 36: ferry.v1.ListWithdrawalsResponse
+	(*ListPendingRequest)(nil),      // 37: ferry.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),     // 38: ferry.v1.ListPendingResponse
+	(*ProveRequest)(nil),            // 39: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),           // 40: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),            // 41: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),           // 42: ferry.v1.QueryResponse
+	(*InvokeRequest)(nil),           // 43: ferry.v1.InvokeRequest
+	(*InvokeResponse)(nil),          // 44: ferry.v1.InvokeResponse
+	(*LogsRequest)(nil),             // 45: ferry.v1.LogsRequest
+	(*LogsResponse)(nil),            // 46: ferry.v1.LogsResponse
+	(*Log)(nil),                     // 47: ferry.v1.Log
+	(*PairsRequest)(nil),            // 48: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),           // 49: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),             // 50: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),            // 51: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),           // 52: ferry.v1.OffersRequest
+	(*UnfinishedRun)(nil),           // 53: ferry.v1.UnfinishedRun
+	(*OffersResponse)(nil),          // 54: ferry.v1.OffersResponse
+	(*Run)(nil),                     // 55: ferry.v1.Run
+	(*Offer)(nil),                   // 56: ferry.v1.Offer
+	(*Vote)(nil),                    // 57: ferry.v1.Vote
+	(*Ballot)(nil),                  // 58: ferry.v1.Ballot
+	(*VoteRequest)(nil),             // 59: ferry.v1.VoteRequest
+	(*Hands)(nil),                   // 60: ferry.v1.Hands
+	(*RunInHand)(nil),               // 61: ferry.v1.RunInHand
+	(*VoteResponse)(nil),            // 62: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),         // 63: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),        // 64: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),          // 65: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),         // 66: ferry.v1.AppliedResponse
+	(*DisbandRequest)(nil),          // 67: ferry.v1.DisbandRequest
+	(*DisbandResponse)(nil),         // 68: ferry.v1.DisbandResponse
+	(*ReportRequest)(nil),           // 69: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),          // 70: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),         // 71: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),        // 72: ferry.v1.VerdictsResponse
+	(*Decision)(nil),                // 73: ferry.v1.Decision
+	(*structpb.Value)(nil),          // 74: google.protobuf.Value
+	(*Attachment)(nil),              // 75: ferry.v1.Attachment
+	(*Pair)(nil),                    // 76: ferry.v1.Pair
+	(Verdict)(0),                    // 77: ferry.v1.Verdict
+	(Reason)(0),                     // 78: ferry.v1.Reason
+	(*Parent)(nil),                  // 79: ferry.v1.Parent
+	(*Deal)(nil),                    // 80: ferry.v1.Deal
+	(*CallStatus)(nil),              // 81: ferry.v1.CallStatus
+	(*PairStatus)(nil),              // 82: ferry.v1.PairStatus
+	(*PendingCall)(nil),             // 83: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	72,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	74,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	73,  // 2: ferry.v1.Call.attachments:type_name -> ferry.v1.Attachment
-	72,  // 3: ferry.v1.Leg.json:type_name -> google.protobuf.Value
-	73,  // 4: ferry.v1.Leg.attachments:type_name -> ferry.v1.Attachment
+	75,  // 2: ferry.v1.Call.attachments:type_name -> ferry.v1.Attachment
+	74,  // 3: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	75,  // 4: ferry.v1.Leg.attachments:type_name -> ferry.v1.Attachment
 	1,   // 5: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,   // 6: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,   // 7: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,   // 8: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	74,  // 9: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	75,  // 10: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	76,  // 11: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	72,  // 12: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	77,  // 13: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	78,  // 14: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
-	73,  // 15: ferry.v1.Outcome.result_attachments:type_name -> ferry.v1.Attachment
-	74,  // 16: ferry.v1.EarlyVerdict.pair:type_name -> ferry.v1.Pair
-	75,  // 17: ferry.v1.EarlyVerdict.verdict:type_name -> ferry.v1.Verdict
-	76,  // 18: ferry.v1.EarlyVerdict.reason:type_name -> ferry.v1.Reason
-	72,  // 19: ferry.v1.EarlyVerdict.json:type_name -> google.protobuf.Value
+	76,  // 9: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	77,  // 10: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	78,  // 11: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	74,  // 12: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	79,  // 13: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	80,  // 14: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	75,  // 15: ferry.v1.Outcome.result_attachments:type_name -> ferry.v1.Attachment
+	76,  // 16: ferry.v1.EarlyVerdict.pair:type_name -> ferry.v1.Pair
+	77,  // 17: ferry.v1.EarlyVerdict.verdict:type_name -> ferry.v1.Verdict
+	78,  // 18: ferry.v1.EarlyVerdict.reason:type_name -> ferry.v1.Reason
+	74,  // 19: ferry.v1.EarlyVerdict.json:type_name -> google.protobuf.Value
 	0,   // 20: ferry.v1.EarlyVerdictsRequest.encoding:type_name -> ferry.v1.Encoding
 	9,   // 21: ferry.v1.EarlyVerdictsResponse.verdicts:type_name -> ferry.v1.EarlyVerdict
 	4,   // 22: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	74,  // 23: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	76,  // 23: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	8,   // 24: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	9,   // 25: ferry.v1.CallResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
 	4,   // 26: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
@@ -5851,127 +5987,130 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	7,   // 30: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	16,  // 31: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	20,  // 32: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	79,  // 33: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	74,  // 34: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	81,  // 33: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	76,  // 34: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,   // 35: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	79,  // 36: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	72,  // 37: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	81,  // 36: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	74,  // 37: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
 	9,   // 38: ferry.v1.LookupResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
-	79,  // 39: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	79,  // 40: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	81,  // 39: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	81,  // 40: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	27,  // 41: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 42: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	8,   // 43: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	27,  // 44: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	75,  // 45: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	77,  // 45: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	27,  // 46: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	32,  // 47: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	27,  // 48: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	74,  // 49: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	75,  // 50: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	76,  // 51: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	77,  // 52: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	78,  // 53: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	80,  // 54: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	81,  // 55: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	74,  // 56: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	72,  // 57: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	72,  // 58: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	72,  // 59: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	27,  // 60: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 61: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	45,  // 62: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	27,  // 63: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	72,  // 64: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	74,  // 65: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	80,  // 66: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,   // 67: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	51,  // 68: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
-	51,  // 69: ferry.v1.OffersRequest.outlived:type_name -> ferry.v1.UnfinishedRun
-	74,  // 70: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
-	53,  // 71: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	56,  // 72: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	74,  // 73: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	54,  // 74: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	72,  // 75: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	78,  // 76: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	73,  // 77: ferry.v1.Offer.attachments:type_name -> ferry.v1.Attachment
-	72,  // 78: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	73,  // 79: ferry.v1.Vote.attachments:type_name -> ferry.v1.Attachment
-	74,  // 80: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	55,  // 81: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	56,  // 82: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	58,  // 83: ferry.v1.VoteRequest.hands:type_name -> ferry.v1.Hands
-	59,  // 84: ferry.v1.Hands.runs:type_name -> ferry.v1.RunInHand
-	74,  // 85: ferry.v1.RunInHand.pair:type_name -> ferry.v1.Pair
-	74,  // 86: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	72,  // 87: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	73,  // 88: ferry.v1.CompleteRequest.attachments:type_name -> ferry.v1.Attachment
-	27,  // 89: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	27,  // 90: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 91: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	71,  // 92: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	27,  // 93: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	74,  // 94: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	75,  // 95: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	76,  // 96: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	72,  // 97: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	72,  // 98: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	73,  // 99: ferry.v1.Decision.attachments:type_name -> ferry.v1.Attachment
-	73,  // 100: ferry.v1.Decision.result_attachments:type_name -> ferry.v1.Attachment
-	12,  // 101: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	14,  // 102: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	18,  // 103: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	21,  // 104: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	23,  // 105: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	25,  // 106: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	28,  // 107: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	10,  // 108: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
-	30,  // 109: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	35,  // 110: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	33,  // 111: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	37,  // 112: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	39,  // 113: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	41,  // 114: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	43,  // 115: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	46,  // 116: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	48,  // 117: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	50,  // 118: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	57,  // 119: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	61,  // 120: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	69,  // 121: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	63,  // 122: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	65,  // 123: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
-	67,  // 124: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	13,  // 125: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	15,  // 126: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	19,  // 127: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	22,  // 128: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	24,  // 129: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	26,  // 130: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	29,  // 131: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	11,  // 132: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
-	31,  // 133: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	36,  // 134: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	34,  // 135: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	38,  // 136: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	40,  // 137: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	42,  // 138: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	44,  // 139: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	47,  // 140: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	49,  // 141: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	52,  // 142: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	60,  // 143: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	62,  // 144: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	70,  // 145: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	64,  // 146: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	66,  // 147: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
-	68,  // 148: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	125, // [125:149] is the sub-list for method output_type
-	101, // [101:125] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	76,  // 49: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	77,  // 50: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	78,  // 51: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	79,  // 52: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	80,  // 53: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	82,  // 54: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	81,  // 55: ferry.v1.ListWithdrawalsResponse.withdrawals:type_name -> ferry.v1.CallStatus
+	83,  // 56: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	76,  // 57: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	74,  // 58: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	74,  // 59: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	74,  // 60: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	27,  // 61: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 62: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	47,  // 63: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	27,  // 64: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	74,  // 65: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	76,  // 66: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	82,  // 67: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,   // 68: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	53,  // 69: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
+	53,  // 70: ferry.v1.OffersRequest.outlived:type_name -> ferry.v1.UnfinishedRun
+	76,  // 71: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	55,  // 72: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	58,  // 73: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	76,  // 74: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	56,  // 75: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	74,  // 76: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	80,  // 77: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	75,  // 78: ferry.v1.Offer.attachments:type_name -> ferry.v1.Attachment
+	74,  // 79: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	75,  // 80: ferry.v1.Vote.attachments:type_name -> ferry.v1.Attachment
+	76,  // 81: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	57,  // 82: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	58,  // 83: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	60,  // 84: ferry.v1.VoteRequest.hands:type_name -> ferry.v1.Hands
+	61,  // 85: ferry.v1.Hands.runs:type_name -> ferry.v1.RunInHand
+	76,  // 86: ferry.v1.RunInHand.pair:type_name -> ferry.v1.Pair
+	76,  // 87: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	74,  // 88: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	75,  // 89: ferry.v1.CompleteRequest.attachments:type_name -> ferry.v1.Attachment
+	27,  // 90: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	27,  // 91: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 92: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	73,  // 93: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	27,  // 94: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	76,  // 95: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	77,  // 96: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	78,  // 97: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	74,  // 98: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	74,  // 99: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	75,  // 100: ferry.v1.Decision.attachments:type_name -> ferry.v1.Attachment
+	75,  // 101: ferry.v1.Decision.result_attachments:type_name -> ferry.v1.Attachment
+	12,  // 102: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	14,  // 103: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	18,  // 104: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	21,  // 105: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	23,  // 106: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	25,  // 107: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	28,  // 108: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	10,  // 109: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
+	30,  // 110: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	37,  // 111: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	33,  // 112: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	35,  // 113: ferry.v1.GatewayService.ListWithdrawals:input_type -> ferry.v1.ListWithdrawalsRequest
+	39,  // 114: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	41,  // 115: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	43,  // 116: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	45,  // 117: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	48,  // 118: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	50,  // 119: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	52,  // 120: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	59,  // 121: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	63,  // 122: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	71,  // 123: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	65,  // 124: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	67,  // 125: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	69,  // 126: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	13,  // 127: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	15,  // 128: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	19,  // 129: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	22,  // 130: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	24,  // 131: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	26,  // 132: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	29,  // 133: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	11,  // 134: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
+	31,  // 135: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	38,  // 136: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	34,  // 137: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	36,  // 138: ferry.v1.GatewayService.ListWithdrawals:output_type -> ferry.v1.ListWithdrawalsResponse
+	40,  // 139: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	42,  // 140: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	44,  // 141: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	46,  // 142: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	49,  // 143: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	51,  // 144: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	54,  // 145: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	62,  // 146: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	64,  // 147: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	72,  // 148: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	66,  // 149: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	68,  // 150: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	70,  // 151: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	127, // [127:152] is the sub-list for method output_type
+	102, // [102:127] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -5980,14 +6119,14 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
-	file_ferry_v1_gateway_proto_msgTypes[67].OneofWrappers = []any{}
+	file_ferry_v1_gateway_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

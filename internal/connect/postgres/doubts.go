@@ -28,19 +28,26 @@ const (
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
 // break the pair's order, and their outcomes may be what explains the others. A replay waits for the answer to each row
 // that is made again, which a look-up gives sooner than a block.
+//
+// While the whole database is held, it knows which keys have calls. The other rows then wait with no look-up, even if
+// they are cancelled. So no backlog slows a replay, and none waits for a ledger that cannot yet deny a key.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	needsLookUp := func(r row) bool { return r.InDoubt || r.ByHand }
 	if l.doubted == "" && !slices.ContainsFunc(rows, needsLookUp) {
 		return rows, nil
 	}
 	looks := l.looks.Load()
+	waits, err := l.findHeld(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
 	unsaved := make([]bool, len(rows))
 	doubting, stop := l.whileInDoubt(ctx, rows)
 	defer stop()
 	var asking errgroup.Group
 	asking.SetLimit(lookUpsAtOnce)
 	for i, r := range rows {
-		if r.Verb == "call" || r.ByHand {
+		if !waits[r.Key] && (r.Verb == "call" || r.ByHand) {
 			asking.Go(func() error {
 				status, err := l.client.Lookup(doubting, l.Service, r.Key)
 				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
@@ -58,7 +65,7 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		if unsaved[i] && r.ByHand && looks > 0 {
 			neverLost = append(neverLost, r.Key)
 		}
-		isNew := unsaved[i] && r.Verb == "call"
+		isNew := unsaved[i] && r.Verb == "call" || waits[r.Key] && r.mayCall()
 		if isNew && r.InDoubt && l.doubted == "" {
 			l.doubted, l.doubtedAfter = r.Key, looks
 		}
@@ -74,6 +81,22 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		_, err = l.work.Exec(ctx, forget, l.id, l.Service, neverLost)
 	}
 	return free, err
+}
+
+// findHeld returns the keys of the rows that wait for the database's hold to end.
+func (l *line) findHeld(ctx context.Context, rows []row) (map[string]bool, error) {
+	var keys []string
+	for _, r := range rows {
+		if r.InDoubt && r.mayCall() {
+			keys = append(keys, r.Key)
+		}
+	}
+	err := l.work.QueryRow(ctx, "SELECT ferry.held_keys($1, $2, $3)", l.id, l.Service, keys).Scan(&keys)
+	waits := map[string]bool{}
+	for _, key := range keys {
+		waits[key], l.held = true, true
+	}
+	return waits, err
 }
 
 // whileInDoubt ends with errOutdated once some rows would no longer be looked up. A ledger that waits for one peer
@@ -98,13 +121,15 @@ func (l *line) whileInDoubt(ctx context.Context, rows []row) (_ context.Context,
 
 // review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows
 // are sifted again: their calls may have been saved since, and the survey would wait for their answers. So would
-// the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all.
+// the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all. And
+// rows that were held are looked up once the hold is over.
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	var saved []string
-	const query = `SELECT ferry.keeps_back($1, ferry.is_drawn($3)),
+	var isFree bool
+	const query = `SELECT ferry.keeps_back($1, ferry.is_drawn($3)), ferry.hold($1) IS NULL,
 		ARRAY(SELECT key FROM ferry.unanswered WHERE pair = $2)`
-	err := l.work.QueryRow(ctx, query, l.id, l.name, l.doubted).Scan(&why, &saved)
+	err := l.work.QueryRow(ctx, query, l.id, l.name, l.doubted).Scan(&why, &isFree, &saved)
 	isKept := func(key string) bool { return l.kept[key] }
 	switch {
 	case err != nil:
@@ -112,7 +137,7 @@ func (l *line) review(ctx context.Context) error {
 		// An answer would end the problem too, but a replay may have answered the line's last row.
 		_, err = l.work.Exec(ctx, "DELETE FROM ferry.problems WHERE pair = $1 AND kind = 'doubt'", l.name)
 		l.doubted = ""
-	case l.doubtedAfter != l.looks.Load(), slices.ContainsFunc(saved, isKept):
+	case l.doubtedAfter != l.looks.Load(), slices.ContainsFunc(saved, isKept), l.held && isFree:
 		l.doubted = ""
 	case *why != "":
 		l.report(ctx, l.doubt, fmt.Errorf("call %s and the later rows wait, since %s", l.doubted, *why))

@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
@@ -14,14 +13,11 @@ import (
 // a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
 // wherever it is held up. See journal/connector-fence.md.
 
-// fenceKey has the form of txn.IsFenceKey, so a ledger answers for it even while it doubts other keys.
-func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
-
 // closeFence returns once each call that was sent before shows in the client's reads, or never will.
 func (t *term) closeFence(ctx context.Context) error {
 	err := t.findFenceNow(ctx)
 	if err == nil {
-		_, err = t.client.Withdraw(ctx, t.Service, fenceKey(t.fence.Load()))
+		_, err = t.client.Withdraw(ctx, t.Service, client.FenceKey(t.fence.Load()))
 	}
 	if err == nil {
 		err = t.findFence(ctx)
@@ -32,7 +28,7 @@ func (t *term) closeFence(ctx context.Context) error {
 // findFenceNow is findFence behind a withdrawal. That tells the client the present block, so that no gateway can show a
 // closed fence as open.
 func (t *term) findFenceNow(ctx context.Context) error {
-	if _, err := t.client.Withdraw(ctx, t.Service, fenceKey(0)); err != nil {
+	if _, err := t.client.Withdraw(ctx, t.Service, client.FenceKey(0)); err != nil {
 		return err
 	}
 	return t.findFence(ctx)
@@ -42,7 +38,7 @@ func (t *term) findFenceNow(ctx context.Context) error {
 func (t *term) findFence(ctx context.Context) error {
 	for stride := uint64(1); stride > 0; {
 		first := t.fence.Load()
-		switch status, err := t.client.Lookup(ctx, t.Service, fenceKey(first+stride-1)); {
+		switch status, err := t.client.Lookup(ctx, t.Service, client.FenceKey(first+stride-1)); {
 		case err != nil:
 			return err
 		case status.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND:
@@ -57,15 +53,15 @@ func (t *term) findFence(ctx context.Context) error {
 // pickFence returns the key that calls are to name, which is of no later fence than the given one.
 func (t *term) pickFence(ctx context.Context, latest uint64) (string, error) {
 	if latest == 0 {
-		return fenceKey(latest), nil
+		return client.FenceKey(latest), nil
 	}
 	// A ledger that was restored may have lost its last withdrawals.
-	before, err := t.client.Lookup(ctx, t.Service, fenceKey(latest-1))
+	before, err := t.client.Lookup(ctx, t.Service, client.FenceKey(latest-1))
 	if before.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND {
 		t.fence.Store(0)
 		err = t.findFence(ctx)
 	}
-	return fenceKey(min(latest, t.fence.Load())), err
+	return client.FenceKey(min(latest, t.fence.Load())), err
 }
 
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.

@@ -56,6 +56,8 @@ type line struct {
 	kept map[string]bool
 	// doubtedAfter is how many looks the survey had finished when that row was found to have no call.
 	doubtedAfter uint64
+	// held says that some of them have not been looked up, since the whole database was held.
+	held bool
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
@@ -93,6 +95,13 @@ type row struct {
 
 // mayCall reports whether the row may be sent as a call. One that is cancelled is, if its key has been used.
 func (r *row) mayCall() bool { return r.Verb == "withdraw" || r.Verb == "call" && r.found == nil }
+
+func (r *row) destinations(pair *ferryv1.Pair) []string {
+	if r.LegDestinations != nil {
+		return r.LegDestinations
+	}
+	return []string{pair.To}
+}
 
 func (r *row) attachments(list int) []*client.Attachment {
 	if list >= len(r.Attachments) {
@@ -170,10 +179,12 @@ func (l *line) run(ctx context.Context) {
 		chained, interrupt := context.WithCancelCause(ctx)
 		recalls := newRecalls()
 		l.recalls.Store(recalls)
-		l.flying, l.unsent, l.doubted, l.kept = map[int64]bool{}, nil, "", map[string]bool{}
-		l.lines.Go(func() { interrupt(l.followRecalls(chained, recalls)) })
+		l.flying, l.unsent, l.doubted, l.kept, l.held = map[int64]bool{}, nil, "", map[string]bool{}, false
+		var recalling sync.WaitGroup
+		recalling.Go(func() { interrupt(l.followRecalls(chained, recalls)) })
 		fence := l.fence.Load()
 		interrupt(l.chain(chained, growth))
+		recalling.Wait() // It records answers, which must not count for the next chain.
 		switch err := l.passFence(ctx, fence, context.Cause(chained)); {
 		case errors.Is(err, errRecalled):
 			growth = 0 // An earlier attempt at any row may still wait at a gateway, so all are followed again.

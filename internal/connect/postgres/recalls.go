@@ -167,11 +167,9 @@ func (l *line) withdraw(ctx context.Context, rows []row) error {
 		l.requests <- struct{}{}
 		asking.Go(func() error {
 			defer func() { <-l.requests }()
-			status, err := l.ledger.Withdraw(ctx, l.Service, r.Key)
+			status, err := l.ledger.WithdrawTo(ctx, l.Service, r.Key, r.destinations(l.pair)...)
 			if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
 				rows[i].Verb = "call" // Its answer says whether the key's call is this one.
-			} else if r.InDoubt {
-				return l.placeUnsaved(ctx, l.name, r.Ordinal, status.WithdrawnHeight)
 			}
 			return err
 		})

@@ -64,8 +64,10 @@ type term struct {
 	horizon uint64
 	// barred says that no vote of an earlier database can decide a call after the blocks that the client has heard of.
 	barred atomic.Bool
-	// examining is held while a replay's rows are looked up.
+	// examining is held while a replay's withdrawn rows are placed. It guards listed, which says that the database has
+	// been given the service's withdrawn keys.
 	examining sync.Mutex
+	listed    bool
 	// fence is the first that is not known to be closed.
 	fence atomic.Uint64
 	// looks counts the survey's finished looks at all of the service's pairs.

@@ -10,8 +10,9 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// B6: the ledger then denies no key of the app's, and the connector looks up its rows until its check is over.
-func TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
+// afterAPowerCut has a ledger that denies no key of the app's, since east has been down from before its last boot. No
+// connector runs.
+func afterAPowerCut(t *testing.T) *bank {
 	password := rand.Text()
 	t.Setenv("AWS_ACCESS_KEY_ID", "south")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", password)
@@ -36,9 +37,39 @@ func TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
 			}
 		}
 	}
-	b.exec(insert("after"))
 	b.Start("south.gateway0", "south.node0", "south.node1", "south.node2", "south.node3")
 	b.Eventually("call south/echo east/echo --wait 1s", "east has not answered since this ledger's cold start")
+	return b
+}
+
+// B6. The stories share one network, which is slow to start.
+func TestRowsLeaveAfterAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
+	b := afterAPowerCut(t)
+	b.exec(insert("after"))
 	b.connect()
 	b.becomes("SELECT outcome FROM ferry.calls WHERE key = 'after'", "executed")
+
+	b.exec(insert("cancelled") + "; UPDATE ferry.calls SET cancel = true WHERE key = 'cancelled';" + insert("next") +
+		"; INSERT INTO ferry.calls (key, destination) VALUES ('refused', 'nowhere/bank')")
+	b.becomes("SELECT key, outcome FROM ferry.calls WHERE key > 'c' ORDER BY key",
+		"cancelled not_saved, next executed, refused not_saved")
+}
+
+// One row is unsent behind another whose answer is lost, and two more are for the member that is down.
+func TestAReplayEndsBesideUnsentRowsWhileAnotherMemberIsUnheard(t *testing.T) {
+	b := afterAPowerCut(t)
+	b.exec("INSERT INTO bank.accounts VALUES ('bob', 0);" + insert("saved") + `;
+		INSERT INTO ferry.calls (key, destination) VALUES ('e1', 'east/bank'), ('e2', 'east/bank');
+		UPDATE ferry.calls SET cancel = true WHERE key = 'e1'`)
+	backup := b.server.Backup()
+	connector := b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	b.becomes("SELECT outcome FROM ferry.calls WHERE key = 'saved'", "executed")
+	connector.Kill()
+	b.fallBack(backup)
+	b.exec(insert("unsent"))
+	b.connect()
+	b.becomes("SELECT outcome FROM ferry.calls WHERE key IN ('saved', 'unsent')", "executed, executed")
+	b.send(payment(0, "bob", 1))("executed")
+	b.becomes(accounts, "bob 2 0")
 }

@@ -59,13 +59,15 @@ func checkRoles(s *session) {
 			"AdminLog":  adminLog,
 			"Documents": errorOf(c.Documents(s.ctx, &ledgerv1.DocumentsRequest{WantsFrom: 1})),
 			"Query":     errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
+
+			"Withdrawals": errorOf(c.Withdrawals(s.ctx, &ledgerv1.WithdrawalsRequest{})),
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence Pending Unsettled AdminLog Incoming Documents")
+		"Query Evidence Pending Unsettled Withdrawals AdminLog Incoming Documents")
 	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending " +
-		"Unsettled AdminLog")
+		"Unsettled Withdrawals AdminLog")
 	reader := identity.NewKey()
 	s.change(registry.Change{SetKey: &registry.NamedKey{
 		Name: s.name, Key: registry.Key(identity.Public(reader)), Role: registry.RoleReader,

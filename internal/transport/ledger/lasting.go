@@ -207,6 +207,13 @@ func (l *Lasting) Pending(ctx context.Context, r *ledgerv1.PendingRequest) (*led
 	return lasting(ctx, l, (*Client).Pending, r)
 }
 
+// Withdrawals is the Client's.
+func (l *Lasting) Withdrawals(
+	ctx context.Context, r *ledgerv1.WithdrawalsRequest,
+) (*ledgerv1.WithdrawalsResponse, error) {
+	return lasting(ctx, l, (*Client).Withdrawals, r)
+}
+
 // Unsettled is the Client's.
 func (l *Lasting) Unsettled(ctx context.Context, r *ledgerv1.UnsettledRequest) (*ledgerv1.UnsettledResponse, error) {
 	return lasting(ctx, l, (*Client).Unsettled, r)

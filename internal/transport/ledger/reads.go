@@ -176,6 +176,13 @@ func (c *Client) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledg
 	return read(ctx, c, service.Held, request)
 }
 
+// Withdrawals lists a service's withdrawn keys.
+func (c *Client) Withdrawals(
+	ctx context.Context, request *ledgerv1.WithdrawalsRequest,
+) (*ledgerv1.WithdrawalsResponse, error) {
+	return read(ctx, c, service.Withdrawals, request)
+}
+
 // Unsettled lists the pairs on which a service has calls with no outcome yet.
 func (c *Client) Unsettled(
 	ctx context.Context, request *ledgerv1.UnsettledRequest,

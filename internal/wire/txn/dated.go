@@ -55,13 +55,6 @@ func ReservedKey(key string) bool {
 	return !dated
 }
 
-// IsFenceKey reports whether a key is one of those that the PostgreSQL connector withdraws, to bar the calls that name
-// them. Rules 8 save no call under one.
-func IsFenceKey(key string) bool {
-	number, is := strings.CutPrefix(key, "ferry.fence.")
-	return is && number != "" && strings.Trim(number, "0123456789") == ""
-}
-
 // NewSession returns a session that starts now.
 func NewSession(signer [ed25519.PublicKeySize]byte, now time.Time) Session {
 	session := Session{Signer: signer}

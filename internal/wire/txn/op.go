@@ -29,7 +29,7 @@ type Kind uint8
 const (
 	// Send saves a call: Service, Key, After, Series, Peer, Lane, Timeout, Body, Terms.
 	Send Kind = iota + 1
-	// Withdraw returns the call saved under a key, or bars the key: Service, Key.
+	// Withdraw returns the call saved under a key, or bars the key: Service, Key, and a Body that Mean makes.
 	Withdraw
 	// Cancel asks the destination not to run a call: Service, Key.
 	Cancel
@@ -142,7 +142,11 @@ func (op *Op) Validate() error {
 				return fmt.Errorf("after: %w", err)
 			}
 		}
-	case Withdraw, Cancel, Vote, Complete, Invoke:
+	case Withdraw:
+		if err := op.checkMeant(); err != nil {
+			return err
+		}
+	case Cancel, Vote, Complete, Invoke:
 	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear, Keep:
 		if err := op.checkWork(); err != nil {
 			return err
@@ -209,6 +213,8 @@ func (op *Op) append(out []byte) []byte {
 	}
 	if op.Kind == Send && op.InSeries() {
 		out = append(append(out, sendInSeries), op.Series[:]...)
+	} else if op.isForCall() {
+		out = append(out, withdrawForCall)
 	} else {
 		out = append(out, byte(op.Kind))
 	}
@@ -219,7 +225,9 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendUints(out, uint64((op.Timeout + time.Millisecond - 1).Milliseconds()))
 		out = codec.AppendBytes(appendPeer(out, op.Peer, op.Lane), op.Body)
 	case Withdraw, Cancel:
-		out = codec.AppendBytes(codec.AppendBytes(out, op.Service), op.Key)
+		if out = codec.AppendBytes(codec.AppendBytes(out, op.Service), op.Key); op.isForCall() {
+			out = codec.AppendBytes(out, op.Body)
+		}
 	case Vote:
 		out = codec.AppendUints(codec.AppendBytes(out, op.Service), op.Index, op.Round)
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
@@ -271,6 +279,10 @@ func (op *Op) readAfter(first Kind, r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Withdraw, Cancel:
 		op.Service, op.Key = r.Text(), r.Text()
+	case withdrawForCall:
+		if op.Kind, op.Service, op.Key, op.Body = Withdraw, r.Text(), r.Text(), r.Bytes(); len(op.Body) == 0 {
+			r.Fail()
+		}
 	case Vote:
 		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
 		answer := ReadAnswer(r)

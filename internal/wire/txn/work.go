@@ -31,6 +31,9 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
+	if op.isForCall() {
+		return registry.GuardedRules
+	}
 	if op.Kind == Document && op.Action == Strayed {
 		return StrayRules
 	}

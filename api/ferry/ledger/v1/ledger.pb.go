@@ -2493,6 +2493,120 @@ func (x *UnsettledResponse) GetNext() uint64 {
 	return 0
 }
 
+type WithdrawalsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalsRequest) Reset() {
+	*x = WithdrawalsRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalsRequest) ProtoMessage() {}
+
+func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *WithdrawalsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *WithdrawalsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type WithdrawalsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Withdrawals []*v1.CallStatus       `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalsResponse) Reset() {
+	*x = WithdrawalsResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalsResponse) ProtoMessage() {}
+
+func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WithdrawalsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WithdrawalsResponse) GetWithdrawals() []*v1.CallStatus {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *WithdrawalsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type PendingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2504,7 +2618,7 @@ type PendingRequest struct {
 
 func (x *PendingRequest) Reset() {
 	*x = PendingRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2630,7 @@ func (x *PendingRequest) String() string {
 func (*PendingRequest) ProtoMessage() {}
 
 func (x *PendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2643,7 @@ func (x *PendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRequest.ProtoReflect.Descriptor instead.
 func (*PendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PendingRequest) GetService() string {
@@ -2558,7 +2672,7 @@ type PendingResponse struct {
 
 func (x *PendingResponse) Reset() {
 	*x = PendingResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2684,7 @@ func (x *PendingResponse) String() string {
 func (*PendingResponse) ProtoMessage() {}
 
 func (x *PendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2697,7 @@ func (x *PendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingResponse.ProtoReflect.Descriptor instead.
 func (*PendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PendingResponse) GetHeight() uint64 {
@@ -2618,7 +2732,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2744,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2757,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2676,7 +2790,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2802,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2815,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2750,7 +2864,7 @@ type ServiceReport struct {
 
 func (x *ServiceReport) Reset() {
 	*x = ServiceReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2876,7 @@ func (x *ServiceReport) String() string {
 func (*ServiceReport) ProtoMessage() {}
 
 func (x *ServiceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2889,7 @@ func (x *ServiceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceReport.ProtoReflect.Descriptor instead.
 func (*ServiceReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ServiceReport) GetService() string {
@@ -2807,7 +2921,7 @@ type UnappliedVerdicts struct {
 
 func (x *UnappliedVerdicts) Reset() {
 	*x = UnappliedVerdicts{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2933,7 @@ func (x *UnappliedVerdicts) String() string {
 func (*UnappliedVerdicts) ProtoMessage() {}
 
 func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2946,7 @@ func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedVerdicts.ProtoReflect.Descriptor instead.
 func (*UnappliedVerdicts) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UnappliedVerdicts) GetService() string {
@@ -2871,7 +2985,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2997,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3010,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type RoutesResponse struct {
@@ -2922,7 +3036,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3048,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3061,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -3025,7 +3139,7 @@ type TroubleReport struct {
 
 func (x *TroubleReport) Reset() {
 	*x = TroubleReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3151,7 @@ func (x *TroubleReport) String() string {
 func (*TroubleReport) ProtoMessage() {}
 
 func (x *TroubleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3164,7 @@ func (x *TroubleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleReport.ProtoReflect.Descriptor instead.
 func (*TroubleReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TroubleReport) GetKind() Trouble {
@@ -3089,7 +3203,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3215,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3228,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -3158,7 +3272,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3284,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3297,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -3220,7 +3334,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3346,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3359,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -3296,7 +3410,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3422,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3435,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -3388,7 +3502,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3514,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3527,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -3456,7 +3570,7 @@ type IncomingRequest struct {
 
 func (x *IncomingRequest) Reset() {
 	*x = IncomingRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3582,7 @@ func (x *IncomingRequest) String() string {
 func (*IncomingRequest) ProtoMessage() {}
 
 func (x *IncomingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3595,7 @@ func (x *IncomingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingRequest.ProtoReflect.Descriptor instead.
 func (*IncomingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *IncomingRequest) GetService() string {
@@ -3508,7 +3622,7 @@ type IncomingResponse struct {
 
 func (x *IncomingResponse) Reset() {
 	*x = IncomingResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3634,7 @@ func (x *IncomingResponse) String() string {
 func (*IncomingResponse) ProtoMessage() {}
 
 func (x *IncomingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3647,7 @@ func (x *IncomingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingResponse.ProtoReflect.Descriptor instead.
 func (*IncomingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *IncomingResponse) GetCalls() []*IncomingCall {
@@ -3555,7 +3669,7 @@ type IncomingCall struct {
 
 func (x *IncomingCall) Reset() {
 	*x = IncomingCall{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3681,7 @@ func (x *IncomingCall) String() string {
 func (*IncomingCall) ProtoMessage() {}
 
 func (x *IncomingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3694,7 @@ func (x *IncomingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingCall.ProtoReflect.Descriptor instead.
 func (*IncomingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IncomingCall) GetPair() *v1.Pair {
@@ -3614,7 +3728,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3740,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3753,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RegistryRequest) GetOwnOnly() bool {
@@ -3666,7 +3780,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3792,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3805,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -3742,7 +3856,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3868,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3881,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -3801,7 +3915,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3927,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3940,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3854,7 +3968,7 @@ type AdminLogRequest struct {
 
 func (x *AdminLogRequest) Reset() {
 	*x = AdminLogRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3980,7 @@ func (x *AdminLogRequest) String() string {
 func (*AdminLogRequest) ProtoMessage() {}
 
 func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3993,7 @@ func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
 func (*AdminLogRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AdminLogRequest) GetFrom() uint64 {
@@ -3909,7 +4023,7 @@ type AdminLogResponse struct {
 
 func (x *AdminLogResponse) Reset() {
 	*x = AdminLogResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +4035,7 @@ func (x *AdminLogResponse) String() string {
 func (*AdminLogResponse) ProtoMessage() {}
 
 func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4048,7 @@ func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
 func (*AdminLogResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AdminLogResponse) GetHeight() uint64 {
@@ -3967,7 +4081,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4093,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4106,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -4015,7 +4129,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4141,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4154,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -4087,7 +4201,7 @@ type DocumentsRequest struct {
 
 func (x *DocumentsRequest) Reset() {
 	*x = DocumentsRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4213,7 @@ func (x *DocumentsRequest) String() string {
 func (*DocumentsRequest) ProtoMessage() {}
 
 func (x *DocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4226,7 @@ func (x *DocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentsRequest.ProtoReflect.Descriptor instead.
 func (*DocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DocumentsRequest) GetService() string {
@@ -4198,7 +4312,7 @@ type DocumentsResponse struct {
 
 func (x *DocumentsResponse) Reset() {
 	*x = DocumentsResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4324,7 @@ func (x *DocumentsResponse) String() string {
 func (*DocumentsResponse) ProtoMessage() {}
 
 func (x *DocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4337,7 @@ func (x *DocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentsResponse.ProtoReflect.Descriptor instead.
 func (*DocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DocumentsResponse) GetHeight() uint64 {
@@ -4349,7 +4463,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4475,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4488,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Transfer) GetNumber() uint64 {
@@ -4624,6 +4738,13 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x11UnsettledResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"B\n" +
+	"\x12WithdrawalsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"y\n" +
+	"\x13WithdrawalsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2\x14.ferry.v1.CallStatusR\vwithdrawals\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\">\n" +
 	"\x0ePendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
@@ -4813,7 +4934,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
 	"\x14TROUBLE_SLOW_ARCHIVE\x10\r\x12\x16\n" +
 	"\x12TROUBLE_SLOW_LINKS\x10=\x12\x15\n" +
-	"\x11TROUBLE_SLOW_DISK\x10>2\xe1\f\n" +
+	"\x11TROUBLE_SLOW_DISK\x10>2\xbb\r\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
@@ -4827,7 +4948,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
 	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12L\n" +
 	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12R\n" +
-	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12I\n" +
+	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12X\n" +
+	"\vWithdrawals\x12#.ferry.ledger.v1.WithdrawalsRequest\x1a$.ferry.ledger.v1.WithdrawalsResponse\x12I\n" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12Q\n" +
 	"\bIncoming\x12 .ferry.ledger.v1.IncomingRequest\x1a!.ferry.ledger.v1.IncomingResponse0\x01\x12O\n" +
@@ -4850,77 +4972,79 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
-	(Interest)(0),             // 0: ferry.ledger.v1.Interest
-	(Admission)(0),            // 1: ferry.ledger.v1.Admission
-	(Section)(0),              // 2: ferry.ledger.v1.Section
-	(Trouble)(0),              // 3: ferry.ledger.v1.Trouble
-	(*Watch)(nil),             // 4: ferry.ledger.v1.Watch
-	(*CarryRequest)(nil),      // 5: ferry.ledger.v1.CarryRequest
-	(*CarryResponse)(nil),     // 6: ferry.ledger.v1.CarryResponse
-	(*Head)(nil),              // 7: ferry.ledger.v1.Head
-	(*Cursor)(nil),            // 8: ferry.ledger.v1.Cursor
-	(*ReadRouteRequest)(nil),  // 9: ferry.ledger.v1.ReadRouteRequest
-	(*ReadRouteResponse)(nil), // 10: ferry.ledger.v1.ReadRouteResponse
-	(*ReadTailsRequest)(nil),  // 11: ferry.ledger.v1.ReadTailsRequest
-	(*ReadTailsResponse)(nil), // 12: ferry.ledger.v1.ReadTailsResponse
-	(*SurveyRequest)(nil),     // 13: ferry.ledger.v1.SurveyRequest
-	(*SurveyResponse)(nil),    // 14: ferry.ledger.v1.SurveyResponse
-	(*Brief)(nil),             // 15: ferry.ledger.v1.Brief
-	(*SubmitRequest)(nil),     // 16: ferry.ledger.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 17: ferry.ledger.v1.SubmitResponse
-	(*FollowRequest)(nil),     // 18: ferry.ledger.v1.FollowRequest
-	(*FollowResponse)(nil),    // 19: ferry.ledger.v1.FollowResponse
-	(*FindRequest)(nil),       // 20: ferry.ledger.v1.FindRequest
-	(*FindResponse)(nil),      // 21: ferry.ledger.v1.FindResponse
-	(*Block)(nil),             // 22: ferry.ledger.v1.Block
-	(*Timing)(nil),            // 23: ferry.ledger.v1.Timing
-	(*InfoRequest)(nil),       // 24: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 25: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 26: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 27: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 28: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 29: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 30: ferry.ledger.v1.PairsResponse
-	(*UnsettledRequest)(nil),  // 31: ferry.ledger.v1.UnsettledRequest
-	(*UnsettledResponse)(nil), // 32: ferry.ledger.v1.UnsettledResponse
-	(*PendingRequest)(nil),    // 33: ferry.ledger.v1.PendingRequest
-	(*PendingResponse)(nil),   // 34: ferry.ledger.v1.PendingResponse
-	(*HeldRequest)(nil),       // 35: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 36: ferry.ledger.v1.HeldResponse
-	(*ServiceReport)(nil),     // 37: ferry.ledger.v1.ServiceReport
-	(*UnappliedVerdicts)(nil), // 38: ferry.ledger.v1.UnappliedVerdicts
-	(*RoutesRequest)(nil),     // 39: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 40: ferry.ledger.v1.RoutesResponse
-	(*TroubleReport)(nil),     // 41: ferry.ledger.v1.TroubleReport
-	(*Validators)(nil),        // 42: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 43: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 44: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 45: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 46: ferry.ledger.v1.Inbox
-	(*IncomingRequest)(nil),   // 47: ferry.ledger.v1.IncomingRequest
-	(*IncomingResponse)(nil),  // 48: ferry.ledger.v1.IncomingResponse
-	(*IncomingCall)(nil),      // 49: ferry.ledger.v1.IncomingCall
-	(*RegistryRequest)(nil),   // 50: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 51: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 52: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 53: ferry.ledger.v1.QueryResponse
-	(*AdminLogRequest)(nil),   // 54: ferry.ledger.v1.AdminLogRequest
-	(*AdminLogResponse)(nil),  // 55: ferry.ledger.v1.AdminLogResponse
-	(*EvidenceRequest)(nil),   // 56: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 57: ferry.ledger.v1.EvidenceResponse
-	(*DocumentsRequest)(nil),  // 58: ferry.ledger.v1.DocumentsRequest
-	(*DocumentsResponse)(nil), // 59: ferry.ledger.v1.DocumentsResponse
-	(*Transfer)(nil),          // 60: ferry.ledger.v1.Transfer
-	nil,                       // 61: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	(*v1.Pair)(nil),           // 62: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 63: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 64: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 65: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 66: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 67: ferry.v1.WaitingCall
-	(*v1.Erasure)(nil),        // 68: ferry.v1.Erasure
+	(Interest)(0),               // 0: ferry.ledger.v1.Interest
+	(Admission)(0),              // 1: ferry.ledger.v1.Admission
+	(Section)(0),                // 2: ferry.ledger.v1.Section
+	(Trouble)(0),                // 3: ferry.ledger.v1.Trouble
+	(*Watch)(nil),               // 4: ferry.ledger.v1.Watch
+	(*CarryRequest)(nil),        // 5: ferry.ledger.v1.CarryRequest
+	(*CarryResponse)(nil),       // 6: ferry.ledger.v1.CarryResponse
+	(*Head)(nil),                // 7: ferry.ledger.v1.Head
+	(*Cursor)(nil),              // 8: ferry.ledger.v1.Cursor
+	(*ReadRouteRequest)(nil),    // 9: ferry.ledger.v1.ReadRouteRequest
+	(*ReadRouteResponse)(nil),   // 10: ferry.ledger.v1.ReadRouteResponse
+	(*ReadTailsRequest)(nil),    // 11: ferry.ledger.v1.ReadTailsRequest
+	(*ReadTailsResponse)(nil),   // 12: ferry.ledger.v1.ReadTailsResponse
+	(*SurveyRequest)(nil),       // 13: ferry.ledger.v1.SurveyRequest
+	(*SurveyResponse)(nil),      // 14: ferry.ledger.v1.SurveyResponse
+	(*Brief)(nil),               // 15: ferry.ledger.v1.Brief
+	(*SubmitRequest)(nil),       // 16: ferry.ledger.v1.SubmitRequest
+	(*SubmitResponse)(nil),      // 17: ferry.ledger.v1.SubmitResponse
+	(*FollowRequest)(nil),       // 18: ferry.ledger.v1.FollowRequest
+	(*FollowResponse)(nil),      // 19: ferry.ledger.v1.FollowResponse
+	(*FindRequest)(nil),         // 20: ferry.ledger.v1.FindRequest
+	(*FindResponse)(nil),        // 21: ferry.ledger.v1.FindResponse
+	(*Block)(nil),               // 22: ferry.ledger.v1.Block
+	(*Timing)(nil),              // 23: ferry.ledger.v1.Timing
+	(*InfoRequest)(nil),         // 24: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),        // 25: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),             // 26: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),       // 27: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),      // 28: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),        // 29: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),       // 30: ferry.ledger.v1.PairsResponse
+	(*UnsettledRequest)(nil),    // 31: ferry.ledger.v1.UnsettledRequest
+	(*UnsettledResponse)(nil),   // 32: ferry.ledger.v1.UnsettledResponse
+	(*WithdrawalsRequest)(nil),  // 33: ferry.ledger.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil), // 34: ferry.ledger.v1.WithdrawalsResponse
+	(*PendingRequest)(nil),      // 35: ferry.ledger.v1.PendingRequest
+	(*PendingResponse)(nil),     // 36: ferry.ledger.v1.PendingResponse
+	(*HeldRequest)(nil),         // 37: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),        // 38: ferry.ledger.v1.HeldResponse
+	(*ServiceReport)(nil),       // 39: ferry.ledger.v1.ServiceReport
+	(*UnappliedVerdicts)(nil),   // 40: ferry.ledger.v1.UnappliedVerdicts
+	(*RoutesRequest)(nil),       // 41: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),      // 42: ferry.ledger.v1.RoutesResponse
+	(*TroubleReport)(nil),       // 43: ferry.ledger.v1.TroubleReport
+	(*Validators)(nil),          // 44: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),        // 45: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),           // 46: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),       // 47: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),               // 48: ferry.ledger.v1.Inbox
+	(*IncomingRequest)(nil),     // 49: ferry.ledger.v1.IncomingRequest
+	(*IncomingResponse)(nil),    // 50: ferry.ledger.v1.IncomingResponse
+	(*IncomingCall)(nil),        // 51: ferry.ledger.v1.IncomingCall
+	(*RegistryRequest)(nil),     // 52: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),    // 53: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),        // 54: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),       // 55: ferry.ledger.v1.QueryResponse
+	(*AdminLogRequest)(nil),     // 56: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),    // 57: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),     // 58: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),    // 59: ferry.ledger.v1.EvidenceResponse
+	(*DocumentsRequest)(nil),    // 60: ferry.ledger.v1.DocumentsRequest
+	(*DocumentsResponse)(nil),   // 61: ferry.ledger.v1.DocumentsResponse
+	(*Transfer)(nil),            // 62: ferry.ledger.v1.Transfer
+	nil,                         // 63: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	(*v1.Pair)(nil),             // 64: ferry.v1.Pair
+	(*v1.CallStatus)(nil),       // 65: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),       // 66: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),      // 67: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),      // 68: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),      // 69: ferry.v1.WaitingCall
+	(*v1.Erasure)(nil),          // 70: ferry.v1.Erasure
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -4938,82 +5062,85 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	2,  // 12: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	22, // 13: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
 	23, // 14: ferry.ledger.v1.Block.timing:type_name -> ferry.ledger.v1.Timing
-	61, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	62, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	63, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	64, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	26, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	63, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	62, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	64, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	64, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
-	65, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	64, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	38, // 24: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
-	37, // 25: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	66, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	42, // 27: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	41, // 28: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
-	3,  // 29: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
-	44, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	62, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	46, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	62, // 33: ferry.ledger.v1.InboxResponse.kept:type_name -> ferry.v1.Pair
-	64, // 34: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	67, // 35: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	49, // 36: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
-	62, // 37: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
-	67, // 38: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
-	63, // 39: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
-	68, // 40: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
-	60, // 41: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
-	60, // 42: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
-	68, // 43: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
-	5,  // 44: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 45: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 46: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 47: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 48: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 49: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 50: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 51: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 52: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 53: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 54: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 55: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 56: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 57: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 58: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 59: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
-	50, // 60: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	52, // 61: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	56, // 62: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	54, // 63: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	58, // 64: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
-	6,  // 65: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 66: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 67: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 68: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 69: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 70: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 71: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 72: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 73: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 74: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 75: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 76: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 77: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 78: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 79: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 80: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
-	51, // 81: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	53, // 82: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	57, // 83: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	55, // 84: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	59, // 85: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
-	65, // [65:86] is the sub-list for method output_type
-	44, // [44:65] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	65, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	64, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	66, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	66, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
+	65, // 22: ferry.ledger.v1.WithdrawalsResponse.withdrawals:type_name -> ferry.v1.CallStatus
+	67, // 23: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	66, // 24: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	40, // 25: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
+	39, // 26: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
+	68, // 27: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	44, // 28: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	43, // 29: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
+	3,  // 30: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
+	46, // 31: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	64, // 32: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	48, // 33: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	64, // 34: ferry.ledger.v1.InboxResponse.kept:type_name -> ferry.v1.Pair
+	66, // 35: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	69, // 36: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	51, // 37: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
+	64, // 38: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
+	69, // 39: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
+	65, // 40: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
+	70, // 41: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
+	62, // 42: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
+	62, // 43: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
+	70, // 44: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
+	5,  // 45: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 46: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 47: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 48: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 49: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 50: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 51: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 52: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 53: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 54: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	37, // 55: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	35, // 56: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 57: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	33, // 58: ferry.ledger.v1.LedgerService.Withdrawals:input_type -> ferry.ledger.v1.WithdrawalsRequest
+	41, // 59: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	45, // 60: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	49, // 61: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	52, // 62: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	54, // 63: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	58, // 64: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	56, // 65: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	60, // 66: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
+	6,  // 67: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 68: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 69: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 70: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 71: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 72: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 73: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 74: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 75: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 76: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	38, // 77: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	36, // 78: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 79: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	34, // 80: ferry.ledger.v1.LedgerService.Withdrawals:output_type -> ferry.ledger.v1.WithdrawalsResponse
+	42, // 81: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	47, // 82: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	50, // 83: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	53, // 84: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	55, // 85: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	59, // 86: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	57, // 87: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	61, // 88: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
+	67, // [67:89] is the sub-list for method output_type
+	45, // [45:67] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -5027,7 +5154,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,9 @@ const (
 	// GatewayServiceListOpenPairsProcedure is the procedure name of the GatewayService's ListOpenPairs
 	// RPC.
 	GatewayServiceListOpenPairsProcedure = "/ferry.v1.GatewayService/ListOpenPairs"
+	// GatewayServiceListWithdrawalsProcedure is the procedure name of the GatewayService's
+	// ListWithdrawals RPC.
+	GatewayServiceListWithdrawalsProcedure = "/ferry.v1.GatewayService/ListWithdrawals"
 	// GatewayServiceProveProcedure is the procedure name of the GatewayService's Prove RPC.
 	GatewayServiceProveProcedure = "/ferry.v1.GatewayService/Prove"
 	// GatewayServiceQueryProcedure is the procedure name of the GatewayService's Query RPC.
@@ -153,6 +156,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListOpenPairs"),
 			Procedure:  GatewayServiceListOpenPairsProcedure,
+		}
+	})
+	gatewayServiceListWithdrawalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListWithdrawals"),
+			Procedure:  GatewayServiceListWithdrawalsProcedure,
 		}
 	})
 	gatewayServiceProveSpec = sync.OnceValue(func() connect.Spec {
@@ -275,6 +285,9 @@ type GatewayServiceClient interface {
 	// ListOpenPairs returns a page of the pairs on which a service has made calls that have no outcome yet. It leaves
 	// out any pair whose last call was saved under rules 1.
 	ListOpenPairs(context.Context, *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error)
+	// ListWithdrawals returns a page of a service's withdrawn keys, oldest first. It leaves out dated keys, fences' keys,
+	// and those that were withdrawn before rules 8.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -475,6 +488,9 @@ type GatewayServiceHandler interface {
 	// ListOpenPairs returns a page of the pairs on which a service has made calls that have no outcome yet. It leaves
 	// out any pair whose last call was saved under rules 1.
 	ListOpenPairs(context.Context, *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error)
+	// ListWithdrawals returns a page of a service's withdrawn keys, oldest first. It leaves out dated keys, fences' keys,
+	// and those that were withdrawn before rules 8.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -520,6 +536,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceListCallsSpec(), Handler: adapter.listCalls},
 		connect.Method{Spec: gatewayServiceListPendingSpec(), Handler: adapter.listPending},
 		connect.Method{Spec: gatewayServiceListOpenPairsSpec(), Handler: adapter.listOpenPairs},
+		connect.Method{Spec: gatewayServiceListWithdrawalsSpec(), Handler: adapter.listWithdrawals},
 		connect.Method{Spec: gatewayServiceProveSpec(), Handler: adapter.prove},
 		connect.Method{Spec: gatewayServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: gatewayServiceInvokeSpec(), Handler: adapter.invoke},
@@ -684,6 +701,10 @@ func (UnimplementedGatewayServiceHandler) ListOpenPairs(context.Context, *v1.Lis
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListOpenPairs is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListWithdrawals is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Prove is not implemented")
 }
@@ -823,6 +844,14 @@ func (c *gatewayServiceClient) ListPending(ctx context.Context, req *v1.ListPend
 func (c *gatewayServiceClient) ListOpenPairs(ctx context.Context, req *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error) {
 	var res v1.ListOpenPairsResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceListOpenPairsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) ListWithdrawals(ctx context.Context, req *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	var res v1.ListWithdrawalsResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListWithdrawalsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1044,6 +1073,18 @@ func (h gatewayServiceHandler) listOpenPairs(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.ListOpenPairs(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) listWithdrawals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListWithdrawalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListWithdrawals(ctx, &req)
 	if err != nil {
 		return err
 	}

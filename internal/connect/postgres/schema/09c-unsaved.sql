@@ -1,33 +1,59 @@
--- No event tells of a row that was not saved, but its key was withdrawn, and the ledger knows in which block. So a replay
--- looks up each row that has no known call before it goes on, and puts such an outcome at the end of that block.
+-- No event tells of a row that was not saved, but its key was withdrawn, and the ledger lists such keys with their blocks.
+-- So a replay reads that list before it goes on, and puts such an outcome at the end of its block.
 -- See journal/limits-of-a-replay.md.
 
--- The copy has looked up the rows of its service that this snapshot shows.
+-- A copy fills this at its first replay.
+CREATE UNLOGGED TABLE ferry.withdrawals (
+  copy text REFERENCES ferry.copies ON DELETE CASCADE,
+  key text COLLATE "C",
+  height bigint NOT NULL,
+  PRIMARY KEY (copy, key)
+);
+
+-- The copy has placed the withdrawn rows of its service that this snapshot shows.
 ALTER TABLE ferry.copies ADD examined pg_snapshot;
 CREATE INDEX inbox_lost_keys ON ferry.inbox (key) WHERE lost;
 
--- This gives the rows of a service that an earlier database may have had refused, and that a snapshot does not show.
--- With no snapshot, that is any row. Afterwards only code makes old rows again.
-CREATE FUNCTION ferry.unexamined(service text, seen pg_snapshot) RETURNS TABLE (pair text, ordinal bigint, key text)
+-- This gives the withdrawn rows that a copy is yet to place. At first that is any. Afterwards only code makes old rows
+-- again.
+CREATE FUNCTION ferry.unexamined(k ferry.copies) RETURNS TABLE (pair text, ordinal bigint, height bigint)
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN QUERY SELECT o.pair, o.ordinal, o.key FROM (
-    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE seen IS NULL
+  IF k.examined IS NULL AND NOT EXISTS (SELECT FROM ferry.withdrawals w WHERE w.copy = k.id
+    AND (SELECT num_nonnulls(c.index, c.reason) = 0 FROM ferry.calls c WHERE c.source = k.service AND c.key = w.key)) THEN
+    RETURN;
+  END IF;
+  RETURN QUERY SELECT o.pair, o.ordinal, w.height FROM (
+    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE k.examined IS NULL
     UNION ALL
-    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE xid >= pg_snapshot_xmax(seen)
+    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE xid >= pg_snapshot_xmax(k.examined)
     UNION ALL
-    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(seen)))
-  ) o WHERE o.verb = 'call' AND split_part(o.pair, ' ', 1) = service
-    AND (seen IS NULL OR (SELECT c.by_code FROM ferry.calls c WHERE c.source = service AND c.key = o.key))
-    AND (SELECT 1 FROM ferry.inbox i WHERE i.lost AND i.key = o.key AND split_part(i.pair, ' ', 1) = service LIMIT 1) IS NULL
-    AND (SELECT 1 FROM ferry.open_calls k WHERE k.source = service AND k.key = o.key) IS NULL;
+    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b
+    WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(k.examined)))
+  ) o, LATERAL (SELECT l.height FROM ferry.withdrawals l WHERE l.copy = k.id AND l.key = o.key LIMIT 1) w
+  WHERE o.verb = 'call' AND split_part(o.pair, ' ', 1) = k.service
+    AND (k.examined IS NULL OR (SELECT c.by_code FROM ferry.calls c WHERE c.source = k.service AND c.key = o.key));
 END $$;
 
 CREATE FUNCTION ferry.is_examined() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN NOT EXISTS (SELECT FROM ferry.services s WHERE NOT EXISTS (
     SELECT FROM ferry.copies c WHERE c.service = s.name AND c.server_start = pg_postmaster_start_time()
-      AND CASE WHEN c.examined IS NOT NULL THEN NOT EXISTS (SELECT FROM ferry.unexamined(s.name, c.examined)) END));
+      AND CASE WHEN c.examined IS NOT NULL THEN NOT EXISTS (SELECT FROM ferry.unexamined(c)) END));
+END $$;
+
+-- While a copy is held, this gives those keys that are not known to have calls. The first tests are the quick ones.
+CREATE FUNCTION ferry.held_keys(copy text, service text, keys text[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF ferry.hold(copy) IS NULL THEN
+    RETURN '{}';
+  END IF;
+  keys := ARRAY(SELECT k FROM unnest(keys) k
+    WHERE (SELECT 1 FROM ferry.inbox i WHERE i.lost AND i.key = k AND split_part(i.pair, ' ', 1) = service LIMIT 1) IS NULL
+      AND (SELECT 1 FROM ferry.open_calls c WHERE c.source = service AND c.key = k) IS NULL);
+  RETURN CASE WHEN keys = '{}' THEN keys ELSE ARRAY(SELECT unnest(keys)
+    EXCEPT SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!'
+    EXCEPT SELECT key FROM ferry.strays WHERE pair > service || ' ' AND pair < service || '!') END;
 END $$;
 
 -- This answers a row whose key an earlier database may have withdrawn, and otherwise does nothing. The outcome has a

@@ -51,6 +51,8 @@ const (
 	LedgerServicePendingProcedure = "/ferry.ledger.v1.LedgerService/Pending"
 	// LedgerServiceUnsettledProcedure is the procedure name of the LedgerService's Unsettled RPC.
 	LedgerServiceUnsettledProcedure = "/ferry.ledger.v1.LedgerService/Unsettled"
+	// LedgerServiceWithdrawalsProcedure is the procedure name of the LedgerService's Withdrawals RPC.
+	LedgerServiceWithdrawalsProcedure = "/ferry.ledger.v1.LedgerService/Withdrawals"
 	// LedgerServiceRoutesProcedure is the procedure name of the LedgerService's Routes RPC.
 	LedgerServiceRoutesProcedure = "/ferry.ledger.v1.LedgerService/Routes"
 	// LedgerServiceInboxProcedure is the procedure name of the LedgerService's Inbox RPC.
@@ -161,6 +163,13 @@ var (
 			Procedure:  LedgerServiceUnsettledProcedure,
 		}
 	})
+	ledgerServiceWithdrawalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Withdrawals"),
+			Procedure:  LedgerServiceWithdrawalsProcedure,
+		}
+	})
 	ledgerServiceRoutesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -245,6 +254,8 @@ type LedgerServiceClient interface {
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	// Unsettled lists the pairs on which a service has calls with no outcome yet.
 	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
+	// Withdrawals lists a service's withdrawn keys.
+	Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -389,6 +400,8 @@ type LedgerServiceHandler interface {
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	// Unsettled lists the pairs on which a service has calls with no outcome yet.
 	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
+	// Withdrawals lists a service's withdrawn keys.
+	Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -423,6 +436,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
 		connect.Method{Spec: ledgerServicePendingSpec(), Handler: adapter.pending},
 		connect.Method{Spec: ledgerServiceUnsettledSpec(), Handler: adapter.unsettled},
+		connect.Method{Spec: ledgerServiceWithdrawalsSpec(), Handler: adapter.withdrawals},
 		connect.Method{Spec: ledgerServiceRoutesSpec(), Handler: adapter.routes},
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
 		connect.Method{Spec: ledgerServiceIncomingSpec(), Handler: adapter.incoming},
@@ -556,6 +570,10 @@ func (UnimplementedLedgerServiceHandler) Pending(context.Context, *v1.PendingReq
 
 func (UnimplementedLedgerServiceHandler) Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Unsettled is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Withdrawals is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error) {
@@ -693,6 +711,14 @@ func (c *ledgerServiceClient) Pending(ctx context.Context, req *v1.PendingReques
 func (c *ledgerServiceClient) Unsettled(ctx context.Context, req *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
 	var res v1.UnsettledResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceUnsettledSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Withdrawals(ctx context.Context, req *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error) {
+	var res v1.WithdrawalsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceWithdrawalsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -898,6 +924,18 @@ func (h ledgerServiceHandler) unsettled(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.Unsettled(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) withdrawals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.WithdrawalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Withdrawals(ctx, &req)
 	if err != nil {
 		return err
 	}
