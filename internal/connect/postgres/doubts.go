@@ -92,6 +92,9 @@ func (l *line) findHeld(ctx context.Context, rows []row) (map[string]bool, error
 		}
 	}
 	err := l.work.QueryRow(ctx, "SELECT ferry.held_keys($1, $2, $3)", l.id, l.Service, keys).Scan(&keys)
+	if err == nil && len(keys) > 0 {
+		_, err = l.client.Info(ctx) // While the ledger is out of reach, that is the pair's problem, and not the hold.
+	}
 	waits := map[string]bool{}
 	for _, key := range keys {
 		waits[key], l.held = true, true
