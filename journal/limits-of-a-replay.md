@@ -59,6 +59,24 @@ Those look-ups [halted a replay in two ways](bugs/replay-needs-every-unsent-row-
 
 The list is read from its start, since a row may have been withdrawn long before the backup and have had no outcome yet. Rows are now placed in the order of their withdrawals, so one that was cancelled out of turn is no longer late.
 
+## Calls that no code makes again
+
+A better date for one kind of event mends only that kind. [Every event](bugs/new-call-spends-what-a-lost-call-has-taken.md) can first have run out of the ledger's order, and the record of that order is what a restore loses.
+
+| Option | Judgement |
+|---|---|
+| Always apply events in the ledger's order | One failing pair would stop all others, and two ledgers still have no order. |
+| Write the order of each first run to the ledger | A write and a block's wait before each row that code makes can leave. |
+| Keep the replay on while a drawn key is lost | It also holds the app's own rows, whose money is spent already. And a row that an undecided call's `reserve` had made could never come again. |
+| **Reserve nothing new while a drawn key is lost, unless that `reserve` drew it** | Chosen. It asks what is missing, and not why. |
+| The same for every lost row | One `ferry call` as that service would stop its peers, on a database that was never restored. So a key of the app's is left as a known issue. |
+
+The exception hashes the first four keys that `reserve` would draw for the offered call, and for the next 1,023 of its pair. A match proves that the lost database had reserved that call, and so had voted on those before it. With no match the operator decides, which is safe.
+
+That finds the maker of a row that `reserve` had made, but only once its call is offered again. Its source may be down for a day. To keep that row's outcome in turn, the later outcomes of a pair to a third member would wait as long, or for good if the call never comes.
+Nor can a stray's key say whether to wait: the backup and the ledger are the same whether the lost database had reserved an early offer, or a trigger had drawn the key on a row that the app itself entered. In the second case no code makes the row again.
+So the choice is which outcome waits for the operator, and it stays the late one, as `overtaken`.
+
 ## Books that differ from what the caller was told
 
 Take two histories. In one `reserve` drew the ticket 7 and wrote it in a table of the app's, and in the other it wrote 7 in another table. The backup, the payload and the ledger's result are the same in both. So nothing that Ferry can read says which rows to write, and only the app's code can make them from the result.

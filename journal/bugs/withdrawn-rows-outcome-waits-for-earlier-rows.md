@@ -4,6 +4,6 @@ An independent tester, a model, had a cancelled row stand behind one that waited
 
 Either the withdrawal must wait for the row's turn, or the outcome must not. The first would let [a cancelled row run](cancelled-row-in-line-is-executed.md). So the outcome is now written as soon as the key is withdrawn. It could always overtake the outcomes of earlier rows.
 
-What is left is the moment between the two. If the connector dies or the database hangs just then, a later block's event can be applied first.
+What is left is the moment between the two. If the connector dies or the database hangs just then, a later block's event can be applied first. A row that ends in a `CONFLICT` has no withdrawal to date it at all. In both cases [new calls now wait](new-call-spends-what-a-lost-call-has-taken.md) while what the trigger had paid is unbooked.
 
 `TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits` shows it. The tester's script waited for the trigger to pay, which it no longer does before the restore either. Its mended copy requires the same books before and after.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
@@ -86,12 +88,60 @@ func TestVotesWaitForTheOutcomesFromBeforeTheirCopyBegan(t *testing.T) {
 	b.is(accounts, "ann 0 0, bob 1000 0")
 }
 
-func TestARowThatNoCodeMakesAgainHoldsUpNoCall(t *testing.T) {
+// The trigger does not pay again, as when it sees other books than it first did. Nothing serves north/bank.
+func TestANewCallCannotSpendWhatACallThatNoCodeMakesAgainHasTaken(t *testing.T) {
+	for payee, list := range map[string]string{"north/echo": "strays", "north/bank": "open_calls"} {
+		t.Run(list, func(t *testing.T) {
+			b := south(t)
+			ends := b.loseAllOfAnns("outcome", "DEFAULT", payee, "RETURN NULL")
+			b.connect()
+			b.becomes("SELECT count(*) FROM ferry.problems WHERE message ~ 'could spend.*ferry."+list+"'", "1")
+			b.is("SELECT count(*) FROM reserved", "0")
+			b.is("TABLE ferry.restores", "")
+			b.exec("UPDATE bank.accounts SET cents = 0 WHERE name = 'ann'; DELETE FROM ferry." + list)
+			ends(uncovered)
+		})
+	}
+}
+
+// Nothing tells such a key from one that the app's own transaction gave, whose row no code will make again.
+func TestANewCallCannotSpendWhatACallUnderTheAppsKeyHasTaken(t *testing.T) {
 	b := south(t)
-	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RETURN NULL")
+	b.loseAllOfAnns("outcome", ownKey, "north/echo", "RETURN NULL")
 	b.connect()
+	b.becomes("SELECT count(*) FROM reserved", "1")
+	b.becomes("SELECT count(*) FROM ferry.incoming", "0")
+	openbug.Shows(t, "After a PostgreSQL restore, a new call can spend what a lost row with the app's own key had paid",
+		b.differs(accounts, "ann 1000 0, bob 1000 0"))
+}
+
+// The call is offered early, and arrives only after the restore. Its reserve has paid east.
+func TestACallWhoseReserveHasMadeALostCallIsReservedAgain(t *testing.T) {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
+	b.exec("INSERT INTO bank.accounts VALUES ('bob', 0)")
+	b.prefix("reserve", `IF call.payload ->> 'amount' = '3' THEN
+		INSERT INTO ferry.calls (destination) VALUES ('east/echo'); END IF;`)
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	backup := b.server.Backup()
+	var ends func(string)
+	b.LoseDelivery("south", func() {
+		ends = b.send(payment(0, "bob", 3))
+		b.becomes("SELECT count(*) FROM ferry.calls", "1")
+	})
+	b.Stop("north.node0")
+	b.Start("relay-0")
+	b.becomes("SELECT outcome FROM ferry.calls", "executed")
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("SELECT list FROM ferry.unbooked", "strays")
+	b.is(`SELECT lane, index FROM generate_series(0, 1) lane, generate_series(1, 3) index
+		WHERE ferry.bars_reserve('south/bank from north/bank lane ' || lane, index) IS NULL`, "0 1, 0 2")
+	b.Start("north.node0")
 	ends("executed")
-	b.is("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
+	b.becomes("SELECT index, outcome FROM ferry.calls", "1 executed")
+	b.send(payment(0, "bob", 4))("executed")
 }
 
 func TestAPlainRestartTakesCallsBeforeItsBacklogIsApplied(t *testing.T) {

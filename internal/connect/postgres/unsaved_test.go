@@ -100,28 +100,43 @@ func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.
 	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
 }
 
-func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
-	if err := spendAfterATriggerOnAnUnsavedRow(south(t)); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderRules7(t *testing.T) {
+func underRules7(t *testing.T) *bank {
 	t.Parallel()
 	old := ledger("south")
 	old.Rules = 7
 	b := open(testnet.Start(t, ledger("north"), old), "south")
 	b.exec("INSERT INTO bank.accounts VALUES ('ann', 1000)")
-	openbug.Shows(t, "Under rules 7, a trigger on `not_saved` runs again too late after a PostgreSQL restore",
-		spendAfterATriggerOnAnUnsavedRow(b))
+	return b
 }
 
-func spendAfterATriggerOnAnUnsavedRow(b *bank) (spent error) {
+func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaid(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *bank{"rules 8": south, "rules 7": underRules7} {
+		t.Run(name, func(t *testing.T) {
+			if err := spendAfterATriggerOnAnUnsavedRow(start(t), "DEFAULT"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderTheAppsKey(t *testing.T) {
+	if err := spendAfterATriggerOnAnUnsavedRow(south(t), ownKey); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderRules7(t *testing.T) {
+	openbug.Shows(t, "Under rules 7, a trigger on `not_saved` runs again too late after a PostgreSQL restore",
+		spendAfterATriggerOnAnUnsavedRow(underRules7(t), ownKey))
+}
+
+func spendAfterATriggerOnAnUnsavedRow(b *bank, key string) (spent error) {
 	b.exec("CREATE TABLE restored (); CREATE TABLE reserved ()")
 	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
 	b.prefix("settle", `IF NEW.key = 'a' THEN
 		IF EXISTS (TABLE restored) THEN `+linger("reserved")+`; END IF;
-		PERFORM bank.pay('ann', 'north/bank', '', 1000); END IF;`)
+		UPDATE bank.accounts SET cents = cents - 1000 WHERE name = 'ann' AND cents > held;
+		INSERT INTO ferry.calls (key, destination) VALUES (`+key+`, 'north/bank'); END IF;`)
 	b.connect().Kill()
 	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'nowhere/bank')")
 	backup := b.server.Backup()

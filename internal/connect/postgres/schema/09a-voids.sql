@@ -32,6 +32,7 @@ DECLARE
   began timestamptz := clock_timestamp();
   allowed integer;
   checked boolean;
+  lacking boolean;
   c ferry.incoming;
   v ferry.vote;
   decided bigint;
@@ -50,6 +51,9 @@ BEGIN
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true), ferry.lock_call(line),
       ferry.lock_call(c.id);
     EXIT WHEN NOT checked OR ferry.is_replaying();
+    IF i = 1 THEN
+      lacking := EXISTS (TABLE ferry.unbooked);
+    END IF;
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
       r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal, r.attachments)
@@ -72,6 +76,8 @@ BEGIN
     ELSIF EXISTS (SELECT FROM ferry.voids g WHERE g.pair = line AND g.index = c.index AND g.deadline = c.deadline) THEN
       v := ferry.refuse('the call was given up at its deadline by clocks that were ahead, so send it again');
     ELSE
+      failure := CASE WHEN lacking THEN ferry.bars_reserve(line, c.index) END;
+      EXIT WHEN failure IS NOT NULL;
       BEGIN
         v := ferry.run_app('reserve', c, NULL);
         SELECT * INTO v.answer, c.result_attachments FROM ferry.detach(v.answer);

@@ -51,7 +51,7 @@ BEGIN
           SELECT FROM ferry.inbox WHERE pair > s.service || ' ' AND pair < s.service || '!'
             AND (lost OR coalesce(height, 0) <= s.horizon) AND pair NOT IN (TABLE ferry.passed))) THEN false
       ELSE ferry.is_examined() AND NOT ferry.owes_answers() AND ferry.unmended() IS NULL END AS ended),
-  calls AS (DELETE FROM ferry.open_calls WHERE (TABLE replay)),
+  calls AS (DELETE FROM ferry.open_calls WHERE (TABLE replay) AND NOT lasts),
   passes AS (DELETE FROM ferry.passes WHERE (TABLE replay))
   DELETE FROM ferry.restores WHERE (TABLE replay);
   RETURN ferry.hold(copy) IS NULL;

@@ -120,6 +120,9 @@ BEGIN
     PERFORM ferry.run_app('outcome', NULL, c);
     INSERT INTO ferry.notices VALUES (e.pair, e.ordinal, e.key);
     PERFORM ferry.review_strays(e, c);
+    IF ferry.is_drawn(e.key) AND e.index IS NOT NULL THEN
+      DELETE FROM ferry.open_calls WHERE source = c.source AND key = e.key;
+    END IF;
   ELSIF FOUND AND num_nonnulls(c.index, c.outcome, c.reason) = 0 THEN
     RETURN 'early';
   -- A look-up is made only for a row. If that is gone, the stream brought its outcome first.
