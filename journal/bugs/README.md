@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [backup-overwrites-the-true-history](backup-overwrites-the-true-history.md): A repeated backup replaced the only true state, and then refused.
 - [busy-or-hung-pair-shuts-others-out](busy-or-hung-pair-shuts-others-out.md): Calls open on one pair left no room for any other pair of the peer.
 - [call-in-line-outlasts-its-vouching](call-in-line-outlasts-its-vouching.md): A call that had waited 96 s was refused for good, for a document that had long arrived.
 - [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
@@ -148,6 +149,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [console-blames-the-wrong-step](console-blames-the-wrong-step.md): The console blamed a worker for an outage.
 - [console-freezes-on-a-quiet-route](console-freezes-on-a-quiet-route.md): The console froze on a quiet route.
 - [console-misstates-times-and-texts](console-misstates-times-and-texts.md): The console misstated times and texts.
+- [contract-that-is-not-deterministic-halts-its-ledger](contract-that-is-not-deterministic-halts-its-ledger.md): One call to a contract that was not deterministic halted its ledger.
 - [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
 - [copy-of-the-state-begins-again](copy-of-the-state-begins-again.md): A copy of the state began again after each power cut.
@@ -442,6 +444,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lying-spare-keeps-an-emptied-validator-out](lying-spare-keeps-an-emptied-validator-out.md): A spare's claim kept an emptied validator out.
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
+- [make-dist-fails-late](make-dist-fails-late.md): It built for five minutes, and then lacked the compiler for arm64.
 - [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-faulty-relays-keep-large-deliveries-out](many-faulty-relays-keep-large-deliveries-out.md): Over sixty faulty members could keep large deliveries from a node.
 - [many-hung-members-stop-others-documents](many-hung-members-stop-others-documents.md): Several members that hung still stopped documents between others.
@@ -474,6 +477,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [narrow-link-stores-no-document](narrow-link-stores-no-document.md): Nothing was stored over a narrow link to the bucket.
+- [narrowed-promises-had-no-steps](narrowed-promises-had-no-steps.md): 0.7.0 weakened promises without a word, and the manual contradicted itself.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
@@ -567,6 +571,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
+- [overlapping-moves-both-succeed](overlapping-moves-both-succeed.md): Of two moves of the archive that overlapped, the last named a bucket that no node used.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
 - [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An order that was given up made a settlement doubt a whole archive.
@@ -621,6 +626,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
 - [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
+- [put-back-bucket-lacks-its-spans](put-back-bucket-lacks-its-spans.md): A bucket that was put back from a copy stayed without its spans for an hour.
 - [put-back-ledger-denies-what-its-gateway-confirmed](put-back-ledger-denies-what-its-gateway-confirmed.md): A gateway denied calls that it had confirmed.
 - [put-back-ledger-does-not-ask-a-retired-peer](put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
 - [put-back-ledger-forgets-a-member-added-by-file](put-back-ledger-forgets-a-member-added-by-file.md): A ledger that was put back passed over a member that it had added since.
@@ -842,6 +848,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [several-signers-lock-a-token](several-signers-lock-a-token.md): Several signers could lock a token together.
+- [shards-starve-on-a-narrow-link](shards-starve-on-a-narrow-link.md): A large block never crossed a link to the bucket that had narrowed.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
@@ -887,6 +894,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-readers-stall-their-apps-worker](slow-readers-stall-their-apps-worker.md): An app's slow readers stalled its own worker.
+- [slow-receiver-stops-its-senders-documents](slow-receiver-stops-its-senders-documents.md): A receiver that was slow or hung stopped its sender's documents to all others.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [lost-rounds-end-the-judging](lost-rounds-end-the-judging.md): Rounds that were lost for other reasons let slow handlers through.
@@ -933,6 +941,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [surveying-relay-holds-off-prompts](surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
 - [survivor-signs-both-sides-of-a-settlement](survivor-signs-both-sides-of-a-settlement.md): `verify` said "by agreement" of a settlement that one side had signed alone.
 - [survivor-tells-no-unlisted-node](survivor-tells-no-unlisted-node.md): A survivor showed no settlement to a node that its record lacked.
+- [suspended-member-stays-in-doubt](suspended-member-stays-in-doubt.md): A peer that had suspended a member never answered its new nodes.
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
