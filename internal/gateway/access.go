@@ -221,7 +221,7 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
 		if t.login != nil {
-			defer time.AfterFunc(time.Until(t.login.Until), cancel).Stop()
+			defer time.AfterFunc(time.Until(t.login.Until.Add(g.graceFor(spec))), cancel).Stop()
 			defer context.AfterFunc(t.login.Trust, cancel)()
 		}
 

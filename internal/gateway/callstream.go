@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,9 +35,11 @@ type callStream struct {
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
-	total    atomic.Int64
-	wantPlan atomic.Bool
-	opened   time.Time
+	total atomic.Int64
+	// submitted is their number so far.
+	submitted atomic.Int64
+	wantPlan  atomic.Bool
+	opened    time.Time
 }
 
 // CallStream implements the API.
@@ -76,6 +79,9 @@ func (s *callStream) receive(ctx context.Context) error {
 			s.box.Signal()
 			return nil
 		}
+		if err == nil && t.ended() != nil {
+			<-ctx.Done() // The calls from before an expiry are answered first.
+		}
 		err = errors.Join(t.ended(), err)
 		if err != nil {
 			return err
@@ -91,6 +97,7 @@ func (s *callStream) receive(ctx context.Context) error {
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			s.submit(ctx, position, calls)
 			position += uint64(len(calls))
+			s.submitted.Store(int64(position))
 		}
 		for s.box.Size() > maxUnsentAnswers {
 			select {
@@ -151,7 +158,7 @@ func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Dur
 }
 
 func (s *callStream) answer(ctx context.Context) error {
-	stint := s.stint.Load()
+	stint, expiry, expired := s.stint.Load(), grantOf(ctx).expiry(), false
 	for answered := int64(0); answered != s.total.Load() || s.waits.Any(); {
 		var lost <-chan struct{}
 		if s.waits.Any() {
@@ -159,6 +166,8 @@ func (s *callStream) answer(ctx context.Context) error {
 		}
 		select {
 		case <-s.box.Wake:
+		case <-expiry:
+			expired = true
 		case <-lost:
 			s.waits.GiveUp()
 		case <-stint.Done():
@@ -178,7 +187,9 @@ func (s *callStream) answer(ctx context.Context) error {
 		if err := s.sendSettled(ctx, ended); err != nil {
 			return err
 		}
-		answered += int64(len(replies))
+		if answered += int64(len(replies)); expired && answered >= s.submitted.Load() {
+			return cmp.Or(grantOf(ctx).ended(), errExpired)
+		}
 		wake.Raise(s.drained)
 	}
 	return nil

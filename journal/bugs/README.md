@@ -855,6 +855,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
 - [short-disk-strands-a-long-call](short-disk-strands-a-long-call.md): A short disk left a long call overdue for good.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
+- [short-login-gets-no-answer](short-login-gets-no-answer.md): A login that lasted less than its ledger's finality got no answer.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
 - [signer-hangs-at-its-start](signer-hangs-at-its-start.md): A signer whose module hung in its login ignored signals for good.

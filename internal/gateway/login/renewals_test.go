@@ -19,7 +19,6 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/logintest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -51,16 +50,16 @@ func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing
 			return nil
 		}
 		return []string{"--oidc-issuer", issuer.URL, "--oidc-audience", logintest.Audience}
-	}, plan)
+	}, plan, testnet.Ledger("bank"))
 	n.OK("admin", "token", "create", "port", "pay", "--services", "echo",
 		"--oidc-issuer", issuer.URL, "--oidc-subject", "payroll")
 	c := open(n, "port", client.Config{TokenSource: lasting(n, issuer, 2*time.Second)})
 	_, err := c.Info(n.Ctx)
 	n.Must(err)
-	ctx, cancel := context.WithTimeout(n.Ctx, 15*time.Second)
-	defer cancel()
-	_, err = c.Withdraw(ctx, "echo", "k")
-	openbug.Shows(t, "A login that lasts less than its ledger's finality gets no answer to most writes", err)
+	_, err = c.Withdraw(n.Ctx, "echo", "k")
+	n.Must(err)
+	_, err = c.Send(n.Ctx, client.Call{From: "echo", To: "bank/echo"})
+	n.Must(err)
 }
 
 func TestAClientAsksItsIssuerAgainOnceItsTokenIsRefusedN4(t *testing.T) {
