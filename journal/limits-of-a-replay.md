@@ -55,7 +55,7 @@ Those look-ups [halted a replay in two ways](bugs/replay-needs-every-unsent-row-
 | Look each pair up only as far as its first unknown row | Refusals come in turn, but any row can have been cancelled, and the restore may have lost the cancel. It needs one denial too. |
 | Look rows up in large batches that deny nothing | The cost still follows the backlog. |
 | Make a withdrawal an event of the stream of outcomes | The cursor would bound the work. But every withdrawal would pass through the inbox with no restore too, racing the refusal that has its reason, and the history would need another index. |
-| **List each service's withdrawn keys in the ledger's state** | Chosen. One request has 4,096 of them. |
+| **List each service's withdrawn keys in the ledger's state** | Chosen. One request has 4,096 of them. The replay beside 400,000 unsent rows took 2 s, in one run. |
 
 The list is read from its start, since a row may have been withdrawn long before the backup and have had no outcome yet. Rows are now placed in the order of their withdrawals, so one that was cancelled out of turn is no longer late.
 

@@ -100,6 +100,50 @@ func TestARowThatATriggerOnAnUnsavedRowMakesAgainHasItsOutcomeInTurn(t *testing.
 	b.is("SELECT outcome FROM ferry.calls WHERE key = 'for a'", "executed")
 }
 
+// The backup has the refusal's outcome in its inbox, where that has no block.
+func TestAReplayTakesNoRowForLostBeforeAnOutcomeFromNoBlockIsWritten(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored (); CREATE TABLE free ()")
+	b.prefix("settle", `IF NEW.key = 'a' AND NOT EXISTS (TABLE free) THEN RAISE 'not yet'; END IF;
+		IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+linger("steps")+`; END IF;
+		IF NEW.key = 'a' THEN INSERT INTO ferry.calls (key, destination) VALUES (`+ownKey+`, 'north/echo');
+		ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
+	b.connect()
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'nowhere/bank')")
+	b.becomes("SELECT verdict FROM ferry.inbox", "not_saved")
+	backup := b.server.Backup()
+	b.exec("INSERT INTO free DEFAULT VALUES")
+	b.becomes(written, "1")
+	b.exec(insert("b"))
+	b.becomes(written, "1, 2")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES; INSERT INTO free DEFAULT VALUES;" + insert("b"))
+	b.connect()
+	b.becomes("SELECT (SELECT count(*) FROM steps) + (SELECT count(*) FROM ferry.overtaken)", "2")
+	b.is(written, "1, 2")
+}
+
+// The first call's commit fails for a while, so the second one's row is made and refused first.
+func TestAReplayPlacesAPairsUnsavedRowsThoughItMakesThemInAnotherOrder(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE free ()")
+	b.prefix("commit", `IF call.lane = 0 AND NOT EXISTS (TABLE free) THEN RAISE 'not yet'; END IF;
+		INSERT INTO ferry.calls (destination, payload) VALUES ('nowhere/bank', to_jsonb(call.lane));`)
+	b.prefix("settle", "INSERT INTO steps (index) VALUES (NEW.payload::bigint); RETURN NULL;")
+	b.connect()
+	backup := b.server.Backup()
+	b.send(payment(0, "bob", 1))("executed")
+	b.send(payment(1, "bob", 1))("executed")
+	b.becomes(written, "1")
+	b.exec("INSERT INTO free DEFAULT VALUES")
+	b.becomes(written, "1, 0")
+	b.fallBack(backup)
+	b.exec("INSERT INTO free DEFAULT VALUES")
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 0")
+}
+
 func underRules7(t *testing.T) *bank {
 	t.Parallel()
 	old := ledger("south")

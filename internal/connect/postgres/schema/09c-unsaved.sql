@@ -57,11 +57,13 @@ BEGIN
 END $$;
 
 -- This answers a row whose key an earlier database may have withdrawn, and otherwise does nothing. The outcome has a
--- queue beside its pair's, in which it could be behind later ones. None of the app's code runs until its turn.
+-- queue beside its pair's, in which it could be behind later ones. It takes the first such queue that has none, since code
+-- may make the rows again in another order. None of the app's code runs until its turn.
 CREATE FUNCTION ferry.place_unsaved(copy text, line text, place bigint, withdrawn bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   queue text := line || ' unsaved';
+  queues integer := 1;
   c ferry.calls;
 BEGIN
   PERFORM ferry.fence(copy), ferry.lock_call(queue);
@@ -81,9 +83,19 @@ BEGIN
     c.detail := 'its key was withdrawn before the database was put back';
     PERFORM ferry.report(line, 'invalid row', format('call %s is not saved: %s', c.key, c.detail));
   END IF;
+  WHILE (SELECT height FROM ferry.inbox WHERE pair = queue ORDER BY ordinal DESC LIMIT 1) > withdrawn LOOP
+    queues := queues + 1;
+    queue := line || ' unsaved ' || queues;
+  END LOOP;
   PERFORM ferry.enqueue(ARRAY[ROW(queue, 1, NULL, c.key, 'not_saved', c.reason, c.detail, NULL, NULL, true, NULL, NULL,
-    greatest(withdrawn, (SELECT max(height) FROM ferry.inbox WHERE pair = queue)), 1::bigint << 32,
-    NULL, NULL, NULL, NULL)::ferry.inbox]);
+    withdrawn, 1::bigint << 32, NULL, NULL, NULL, NULL)::ferry.inbox]);
+END $$;
+
+-- An outcome that came from no block is written as soon as it is its pair's next, and its trigger may make a lost row.
+CREATE FUNCTION ferry.has_undated() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM ferry.pairs p WHERE applied < queued AND pair NOT IN (TABLE ferry.passed) AND (
+    SELECT height IS NULL FROM ferry.inbox i WHERE i.pair = p.pair AND ordinal > p.applied ORDER BY ordinal LIMIT 1));
 END $$;
 
 CREATE OR REPLACE FUNCTION ferry.has_turn(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
@@ -94,7 +106,7 @@ BEGIN
     RETURN e.pair IN (TABLE ferry.passed);
   END IF;
   RETURN ferry.is_examined() AND (NOT ferry.lacks_cause(e) OR ferry.lacks_reservation(e)
-    OR NOT (ferry.owes_answers() OR ferry.awaits_other_ledger(e)));
+    OR NOT (ferry.owes_answers() OR ferry.has_undated() OR ferry.awaits_other_ledger(e)));
 END $$;
 
 -- A trigger on the reason runs as it did when the row was answered, and so draws the same keys.
