@@ -30,6 +30,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [an-id-alone-gives-a-peer-power](an-id-alone-gives-a-peer-power.md): A peer that knew only an ID could bar its erasure, or have it passed on.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
+- [backlogs-end-a-relay](backlogs-end-a-relay.md): Many routes' backlogs took a relay past the chart's memory.
 - [backup-overwrites-the-true-history](backup-overwrites-the-true-history.md): A repeated backup replaced the only true state, and then refused.
 - [busy-or-hung-pair-shuts-others-out](busy-or-hung-pair-shuts-others-out.md): Calls open on one pair left no room for any other pair of the peer.
 - [call-in-line-outlasts-its-vouching](call-in-line-outlasts-its-vouching.md): A call that had waited 96 s was refused for good, for a document that had long arrived.
@@ -101,6 +102,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-waits-in-line-past-its-timeout](call-waits-in-line-past-its-timeout.md): A call waited in line past its timeout.
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
+- [callback-waits-for-an-erased-document](callback-waits-for-an-erased-document.md): After a restore, a Callback waited for good for a document that the store had erased.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [callee-names-its-callers-document](callee-names-its-callers-document.md): Open: a callee can name in its result a document that only its caller has.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
@@ -388,6 +390,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-settlement-cannot-be-repeated](large-settlement-cannot-be-repeated.md): A settlement of 3,900 committed deals or more could not be repeated.
 - [large-token-passes-for-a-dead-gateway](large-token-passes-for-a-dead-gateway.md): A token of 22 KB made the command say that no gateway answers.
 - [largest-block-halts-the-ledger-for-good](largest-block-halts-the-ledger-for-good.md): One padded block halted a ledger for good.
+- [largest-writes-end-a-node](largest-writes-end-a-node.md): Handlers' largest writes took a node past the chart's memory.
 - [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
 - [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
@@ -465,6 +468,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
+- [module-hash-depends-on-the-checkout](module-hash-depends-on-the-checkout.md): A module's hash depended on where Ferry was checked out, and a vendored contract did not build.
 - [module-traps-after-any-timer](module-traps-after-any-timer.md): A Go module trapped at a collection after any timer.
 - [modules-compute-wrongly](modules-compute-wrongly.md): Modules computed wrong numbers, and halted ledgers.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
@@ -495,6 +499,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
 - [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
+- [newcomers-rotation-shuts-its-route](newcomers-rotation-shuts-its-route.md): A newcomer's rotation before its admission shut its route.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
@@ -511,6 +516,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
 - [old-binary-undoes-a-move](old-binary-undoes-a-move.md): Release 0.7.0 undid a move of the bucket.
 - [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
+- [old-gateway-fails-unnamed](old-gateway-fails-unnamed.md): A gateway that was left out of an upgrade failed requests, and nothing named it.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -592,6 +598,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [passed-over-payment-is-spent-again](passed-over-payment-is-spent-again.md): After `ferry.pass_over`, a new call could spend what the failing event had paid.
 - [passing-a-document-on-rolls-the-call-back](passing-a-document-on-rolls-the-call-back.md): Passing on a result's document rolled the call back.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
+- [patrol-hides-stale-notes](patrol-hides-stale-notes.md): The patrol could hide that a node's notes were of another history.
 - [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-destroys-an-older-gateways-transfer](paused-gateway-destroys-an-older-gateways-transfer.md): A paused gateway destroyed what a gateway of 0.7.0 had fetched.
