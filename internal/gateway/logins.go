@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -18,24 +19,28 @@ import (
 
 // forReaders are the procedures that a token may use if it may only read. A new one is closed to it until it is here.
 var forReaders = map[string]bool{
-	ferryv1connect.GatewayServiceInfoProcedure:          true,
-	ferryv1connect.GatewayServiceLookupProcedure:        true,
-	ferryv1connect.GatewayServicePairsProcedure:         true,
-	ferryv1connect.GatewayServiceQueryProcedure:         true,
-	ferryv1connect.GatewayServiceProveProcedure:         true,
-	ferryv1connect.GatewayServiceListCallsProcedure:     true,
-	ferryv1connect.GatewayServiceListPendingProcedure:   true,
-	ferryv1connect.GatewayServiceListOpenPairsProcedure: true,
-	ferryv1connect.GatewayServiceOutcomesProcedure:      true,
-	ferryv1connect.GatewayServiceEarlyVerdictsProcedure: true,
-	ferryv1connect.GatewayServiceVerdictsProcedure:      true,
-	ferryv1connect.GatewayServiceLogsProcedure:          true,
-	ferryv1connect.DocumentServiceDescribeProcedure:     true,
-	ferryv1connect.DocumentServiceDownloadProcedure:     true,
-	ferryv1connect.DocumentServiceListErasuresProcedure: true,
+	ferryv1connect.GatewayServiceInfoProcedure:            true,
+	ferryv1connect.GatewayServiceLookupProcedure:          true,
+	ferryv1connect.GatewayServicePairsProcedure:           true,
+	ferryv1connect.GatewayServiceQueryProcedure:           true,
+	ferryv1connect.GatewayServiceProveProcedure:           true,
+	ferryv1connect.GatewayServiceListCallsProcedure:       true,
+	ferryv1connect.GatewayServiceListPendingProcedure:     true,
+	ferryv1connect.GatewayServiceListOpenPairsProcedure:   true,
+	ferryv1connect.GatewayServiceListWithdrawalsProcedure: true,
+	ferryv1connect.GatewayServiceOutcomesProcedure:        true,
+	ferryv1connect.GatewayServiceEarlyVerdictsProcedure:   true,
+	ferryv1connect.GatewayServiceVerdictsProcedure:        true,
+	ferryv1connect.GatewayServiceLogsProcedure:            true,
+	ferryv1connect.DocumentServiceDescribeProcedure:       true,
+	ferryv1connect.DocumentServiceDownloadProcedure:       true,
+	ferryv1connect.DocumentServiceListErasuresProcedure:   true,
 	// Clients probe a gateway with a stream that has no calls. Each call on it is refused.
 	ferryv1connect.GatewayServiceCallStreamProcedure: true,
 }
+
+// graceBlocks is for a write's way into a block.
+const graceBlocks = 3
 
 func onlyReads() *ferryv1.Failure {
 	return cause.Final(ferryv1.Cause_CAUSE_NOT_PERMITTED, "the token may only read")
@@ -118,6 +123,24 @@ func (t *grant) endingWith(caller *login.Caller) *grant {
 	bounded := *t
 	bounded.login = caller
 	return &bounded
+}
+
+// graceFor is how long after its login's expiry a request may still wait for the answer to a write that it has made by
+// then. A login that lasts less than a block takes to be final would otherwise get none.
+func (g *gateway) graceFor(spec connect.Spec) time.Duration {
+	if spec.StreamType == connect.StreamTypeUnary && !forReaders[spec.Procedure] ||
+		spec.Procedure == ferryv1connect.GatewayServiceCallStreamProcedure {
+		return g.limits.Finality + graceBlocks*g.limits.Interval
+	}
+	return 0
+}
+
+// expiry is never ready for a secret, whose grant's life ends with it.
+func (t *grant) expiry() <-chan time.Time {
+	if t.login == nil {
+		return nil
+	}
+	return time.After(time.Until(t.login.Until))
 }
 
 // endOf returns the error for a request whose login is over. Another credential may serve for the same request.
