@@ -79,9 +79,13 @@ func TestMembersThatStopReadingHoldUpNoneOfTheirSendersOtherDocuments(t *testing
 	w := start(t, nil, testnet.Ledger("bank"), plan("depot"))
 	customs, depot := w.lendLarge("customs"), w.lendLarge("depot")
 	var begun atomic.Int64
+	began := time.Now()
 	w.hoard("customs.gateway0", "customs", customs, &begun)
 	w.hoard("depot.gateway0", "depot", depot, &begun)
 	w.Until("both have had their shares, which do not fit together", func() bool { return begun.Load() >= 2*share })
+	if time.Since(began) > 65*time.Second {
+		t.Error("they kept their places until the nodes gave their fetches up")
+	}
 	w.expectSmallToCross()
 }
 
