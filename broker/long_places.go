@@ -32,7 +32,7 @@ const (
 
 func (b *Block) noteLongMove(places *longPlaces) {
 	if places.movedMs = 0; places.taken > 0 && b.settings.versions.Rules >= registry.GuardedRules {
-		places.movedMs = b.nowMs
+		places.movedMs = max(0, b.nowMs) // A rehearsal has no time.
 	}
 }
 

@@ -48,3 +48,17 @@ func TestL3ARunThatMayHaveWrittenOutsideNeedsAbandonToDefer(t *testing.T) {
 	}
 	f.reasons(contract.Failed)
 }
+
+// A rehearsal has no time to note in the window.
+func TestL1EndingsThatFreeLongPlacesCanBeRehearsed(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(3)...)
+	f.roundTrip()
+	f.b.Do(f.invocation("end 1"), f.invocation("end 2"))
+	rehearse := f.a.View().Rehearse()
+	for _, raw := range f.b.Pending(f.a) {
+		delivery, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: "a"}, raw)
+		f.equal(err, nil)
+		f.equal(rehearse(delivery), nil)
+	}
+}

@@ -48,6 +48,7 @@ Three states still refused both runs: a ledger that had left, one that had never
 
 **What it costs.** A call that used to wait for a place, for days if need be, is lost once its window has stood still for 10 s, and its `Rollback` hears `expired`. That includes a window whose ledger is down for that long.
 While a window moves, however slowly, the handler still waits its turn. Each tally of long calls has one more number.
+At first a mempool's rehearsal, which has no time, wrote a negative one there and then panicked on reading it. No test of the broker rehearsed two endings, and the simulation of deals found it in five seeds. `TestL1EndingsThatFreeLongPlacesCanBeRehearsed` shows it.
 
 ## What is left
 
