@@ -209,8 +209,16 @@ func TestADoubtOutlastsRestartsAndRotations(t *testing.T) {
 	}
 	rotate := func(w *world) { w.Succeeds("admin rotate port") }
 	for name, meanwhile := range map[string]func(*world){
-		"restarts":                func(w *world) { roll(w, false) },
-		"new machines":            func(w *world) { roll(w, true) },
+		"restarts":     func(w *world) { roll(w, false) },
+		"new machines": func(w *world) { roll(w, true) },
+		"a boot with no notes": func(w *world) {
+			w.cutPower()
+			for _, node := range portNodes {
+				w.Must(os.RemoveAll(filepath.Join(w.Layout.NodeState(node), hindsight.File)))
+			}
+			w.startPort()
+			w.Succeeds("call port/echo mint/echo --detach --key booted")
+		},
 		"a rotation and restarts": func(w *world) { rotate(w); roll(w, false) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -23,7 +23,7 @@ func (n *node) tip() hindsight.Tip {
 // searchTip is tip with all that a search needs.
 func (n *node) searchTip() hindsight.Tip {
 	tip := n.tip()
-	if tip.Height > 0 {
+	if tip.Found = n.found; tip.Height > 0 {
 		state := n.disk.store.Tip()
 		defer state.Release()
 		view := n.chain.executor.broker.View(state)

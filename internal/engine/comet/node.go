@@ -84,6 +84,8 @@ type node struct {
 	// wanted is as in decide.Facts.
 	wanted int64
 
+	// found is the last block that it had at its start.
+	found uint64
 	// began is the last block that it had when it first answered, which is final once hasBegun is set.
 	began    uint64
 	hasBegun bool
@@ -177,6 +179,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 
 func (n *node) start() (err error) {
 	defer kv.Catch(&err)
+	n.found = n.disk.store.Signed()
 	if n.chain.lifted, err = n.cfg.agreedLift(); err != nil {
 		return fmt.Errorf("read the note of a lift: %w", err)
 	}

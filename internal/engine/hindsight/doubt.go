@@ -44,12 +44,12 @@ func (s *Search) noteDoubt(tip Tip, unheard []Unheard) (names []string, _ error)
 	return names, s.memory.store(s.disk, s.dir)
 }
 
-// soundUpTo is zero for a node that takes up its siblings' doubt, since it cannot tell where that began.
+// soundUpTo is where a doubt seems to begin. A node that takes up its siblings' doubt, or their blocks, cannot tell.
 func (t Tip) soundUpTo() uint64 {
 	if t.Running {
 		return 0
 	}
-	return t.Height
+	return min(t.Height, t.Found)
 }
 
 // doubted returns where the node's data ended when its doubt began, if it has one.
@@ -60,20 +60,22 @@ func (s *Search) doubted() (_ Tip, isInDoubt bool) {
 	return Tip{Height: s.memory.DoubtedAfter, Root: root}, s.memory.InDoubt && err == nil
 }
 
-// CheckWitness fails unless each block that a member shows a search, and that may be from after the doubt began, is the
-// node's own. The ledger has gone on meanwhile, so a lost block is no longer a later one. Validators that had left
-// before then may have lost their keys, so their word only keeps that member unheard.
+// CheckWitness fails if a member shows a search another block of this generation than the node's own. The ledger may
+// have gone on in doubt, so that a lost block is no longer a later one, and the node may have no note of that. Where it
+// knows of no doubt, only a block that came before its own counts. Validators that had left before the doubt may have
+// lost their keys, so their word only keeps that member unheard.
 func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source string, untrusted [][]byte) error {
 	began, isInDoubt := s.doubted()
 	if !isInDoubt {
 		began = Tip{Height: tip.soundUpTo(), Root: tip.Root}
 	}
-	retired, err := own.RetiredAfter(began.Height)
+	base := own.Generation.Height
+	retired, err := own.RetiredAfter(base)
 	if err != nil {
 		return err
 	}
 	for _, root := range append(retired, own.Root) {
-		proofs, err := s.Weigh(Tip{Height: began.Height, GenesisMs: own.GenesisMs, Root: root}, source, untrusted)
+		proofs, err := s.Weigh(Tip{Height: base, GenesisMs: own.GenesisMs, Root: root}, source, untrusted)
 		if err != nil {
 			return err
 		}
@@ -82,12 +84,13 @@ func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source st
 			isFirst := proof.timeMs <= own.TimeMs
 			if proof.Height <= own.Height {
 				block, err := own.Block(ctx, proof.Height)
-				if err != nil {
-					return fmt.Errorf("%w: %w", errUnread, err)
-				} else if event.CommitmentOf(block) == proof.commitment {
+				isFirst = err == nil && proof.precedes(block)
+				isOwn := err == nil && event.CommitmentOf(block) == proof.commitment
+				if isOwn || proof.Height <= began.Height && !isFirst {
 					continue
+				} else if err != nil {
+					return fmt.Errorf("%w: %w", errUnread, err)
 				}
-				isFirst = proof.precedes(block)
 			} else if isInOffice {
 				continue // The search finds a later block.
 			}

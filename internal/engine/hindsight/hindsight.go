@@ -41,6 +41,8 @@ type Tip struct {
 	Registry *registry.Registry
 	// CheckFence, if set, returns nil if the archive keeps this data from signing over any later block.
 	CheckFence func(ctx context.Context, height uint64) error
+	// Found is the last block that the node had before it copied any.
+	Found uint64
 	// Running says that the node has gone on already, and asks only to end a doubt.
 	Running bool
 	// CheckWitness, if set, fails if what a member shows must keep it unheard. Any goroutine may call it.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -371,5 +372,22 @@ func TestANodeTakesNoCheckpointOfRetiredKeys(t *testing.T) {
 	h.checkpoint(2)
 	if done, err := rebuild(); err != nil || done.Height != 5 {
 		t.Errorf("it ends at block %d: %v", done.Height, err)
+	}
+}
+
+func TestBlocksThatComeDuringARebuildAreNoSignOfDamage(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	h.checkpoint(2)
+	h.add("3", 1)
+	goOn := sync.OnceFunc(func() {
+		for h.last.Height <= folderBlocks {
+			h.add("later", 2)
+		}
+	})
+	// This is asked of a lone last copy, once the folder has been listed.
+	done, err := h.read(h.root).Rebuild(t.TempDir(), func(uint64, route.Hash) bool { goOn(); return true })
+	if err != nil || done.IsDamaged() || h.last.Height <= folderBlocks {
+		t.Errorf("it ends at block %d of %d: %v, %v", done.Height, h.last.Height, done.Doubt, err)
 	}
 }

@@ -92,6 +92,10 @@ func (r *Reader) rebuildOpen(path string, signed Signed) (done Rebuilt, blocks *
 	if err := r.chooseLineage(); err != nil {
 		return done, nil, err
 	}
+	// A ledger that still runs adds folders meanwhile, which must not seem to lie beyond a gap.
+	if _, err := r.listing(r.lineage[0].name("b")); err != nil {
+		return done, nil, err
+	}
 	var untraced error
 	for _, f := range r.lineage {
 		manifests, err := r.listing(f.name("c"))
