@@ -31,6 +31,8 @@ const (
 	LedgerServiceReadRouteProcedure = "/ferry.ledger.v1.LedgerService/ReadRoute"
 	// LedgerServiceReadTailsProcedure is the procedure name of the LedgerService's ReadTails RPC.
 	LedgerServiceReadTailsProcedure = "/ferry.ledger.v1.LedgerService/ReadTails"
+	// LedgerServiceRotationsProcedure is the procedure name of the LedgerService's Rotations RPC.
+	LedgerServiceRotationsProcedure = "/ferry.ledger.v1.LedgerService/Rotations"
 	// LedgerServiceSurveyProcedure is the procedure name of the LedgerService's Survey RPC.
 	LedgerServiceSurveyProcedure = "/ferry.ledger.v1.LedgerService/Survey"
 	// LedgerServiceInfoProcedure is the procedure name of the LedgerService's Info RPC.
@@ -51,6 +53,8 @@ const (
 	LedgerServicePendingProcedure = "/ferry.ledger.v1.LedgerService/Pending"
 	// LedgerServiceUnsettledProcedure is the procedure name of the LedgerService's Unsettled RPC.
 	LedgerServiceUnsettledProcedure = "/ferry.ledger.v1.LedgerService/Unsettled"
+	// LedgerServiceWithdrawalsProcedure is the procedure name of the LedgerService's Withdrawals RPC.
+	LedgerServiceWithdrawalsProcedure = "/ferry.ledger.v1.LedgerService/Withdrawals"
 	// LedgerServiceRoutesProcedure is the procedure name of the LedgerService's Routes RPC.
 	LedgerServiceRoutesProcedure = "/ferry.ledger.v1.LedgerService/Routes"
 	// LedgerServiceInboxProcedure is the procedure name of the LedgerService's Inbox RPC.
@@ -89,6 +93,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ReadTails"),
 			Procedure:  LedgerServiceReadTailsProcedure,
+		}
+	})
+	ledgerServiceRotationsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Rotations"),
+			Procedure:  LedgerServiceRotationsProcedure,
 		}
 	})
 	ledgerServiceSurveySpec = sync.OnceValue(func() connect.Spec {
@@ -161,6 +172,13 @@ var (
 			Procedure:  LedgerServiceUnsettledProcedure,
 		}
 	})
+	ledgerServiceWithdrawalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Withdrawals"),
+			Procedure:  LedgerServiceWithdrawalsProcedure,
+		}
+	})
 	ledgerServiceRoutesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -227,6 +245,8 @@ type LedgerServiceClient interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
 	ReadTails(context.Context, *v1.ReadTailsRequest) (LedgerServiceReadTailsClientStream, error)
+	// Rotations proves the first of this ledger's rotations that follow a trust root. For relays.
+	Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -245,6 +265,8 @@ type LedgerServiceClient interface {
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	// Unsettled lists the pairs on which a service has calls with no outcome yet.
 	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
+	// Withdrawals lists a service's withdrawn keys.
+	Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -371,6 +393,8 @@ type LedgerServiceHandler interface {
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
 	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
 	ReadTails(context.Context, *v1.ReadTailsRequest, LedgerServiceReadTailsServerStream) error
+	// Rotations proves the first of this ledger's rotations that follow a trust root. For relays.
+	Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -389,6 +413,8 @@ type LedgerServiceHandler interface {
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	// Unsettled lists the pairs on which a service has calls with no outcome yet.
 	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
+	// Withdrawals lists a service's withdrawn keys.
+	Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -413,6 +439,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceCarrySpec(), Handler: adapter.carry},
 		connect.Method{Spec: ledgerServiceReadRouteSpec(), Handler: adapter.readRoute},
 		connect.Method{Spec: ledgerServiceReadTailsSpec(), Handler: adapter.readTails},
+		connect.Method{Spec: ledgerServiceRotationsSpec(), Handler: adapter.rotations},
 		connect.Method{Spec: ledgerServiceSurveySpec(), Handler: adapter.survey},
 		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceSubmitSpec(), Handler: adapter.submit},
@@ -423,6 +450,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
 		connect.Method{Spec: ledgerServicePendingSpec(), Handler: adapter.pending},
 		connect.Method{Spec: ledgerServiceUnsettledSpec(), Handler: adapter.unsettled},
+		connect.Method{Spec: ledgerServiceWithdrawalsSpec(), Handler: adapter.withdrawals},
 		connect.Method{Spec: ledgerServiceRoutesSpec(), Handler: adapter.routes},
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
 		connect.Method{Spec: ledgerServiceIncomingSpec(), Handler: adapter.incoming},
@@ -518,6 +546,10 @@ func (UnimplementedLedgerServiceHandler) ReadTails(context.Context, *v1.ReadTail
 	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.ReadTails is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) Rotations(context.Context, *v1.RotationsRequest) (*v1.RotationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Rotations is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Survey is not implemented")
 }
@@ -556,6 +588,10 @@ func (UnimplementedLedgerServiceHandler) Pending(context.Context, *v1.PendingReq
 
 func (UnimplementedLedgerServiceHandler) Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Unsettled is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Withdrawals(context.Context, *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Withdrawals is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error) {
@@ -616,6 +652,14 @@ func (c *ledgerServiceClient) ReadTails(ctx context.Context, req *v1.ReadTailsRe
 		return LedgerServiceReadTailsClientStream{}, err
 	}
 	return LedgerServiceReadTailsClientStream{stream: stream}, nil
+}
+
+func (c *ledgerServiceClient) Rotations(ctx context.Context, req *v1.RotationsRequest) (*v1.RotationsResponse, error) {
+	var res v1.RotationsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceRotationsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 func (c *ledgerServiceClient) Survey(ctx context.Context, req *v1.SurveyRequest) (*v1.SurveyResponse, error) {
@@ -693,6 +737,14 @@ func (c *ledgerServiceClient) Pending(ctx context.Context, req *v1.PendingReques
 func (c *ledgerServiceClient) Unsettled(ctx context.Context, req *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
 	var res v1.UnsettledResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceUnsettledSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Withdrawals(ctx context.Context, req *v1.WithdrawalsRequest) (*v1.WithdrawalsResponse, error) {
+	var res v1.WithdrawalsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceWithdrawalsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -786,6 +838,18 @@ func (h ledgerServiceHandler) readTails(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return h.svc.ReadTails(ctx, &req, LedgerServiceReadTailsServerStream{stream: stream})
+}
+
+func (h ledgerServiceHandler) rotations(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RotationsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Rotations(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }
 
 func (h ledgerServiceHandler) survey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -898,6 +962,18 @@ func (h ledgerServiceHandler) unsettled(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.Unsettled(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) withdrawals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.WithdrawalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Withdrawals(ctx, &req)
 	if err != nil {
 		return err
 	}
