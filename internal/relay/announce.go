@@ -96,7 +96,7 @@ func (l *link) bringKey(ctx context.Context, source string) {
 		offered *stream
 		at      time.Duration
 	)
-	for wait := firstRedial; wake.Sleep(ctx, wait-firstRedial); wait = min(2*wait, lastRedial) {
+	for retry := (wake.Backoff{First: firstRedial, Most: lastRedial}); ctx.Err() == nil; retry.Wait(ctx) {
 		to := l.relay.use(source)
 		if to == nil {
 			return

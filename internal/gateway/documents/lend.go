@@ -51,13 +51,13 @@ func (k *Keeper) standAtAll(ctx context.Context, tasks *sync.WaitGroup) (stop co
 			})
 		}
 		tasks.Go(func() {
-			for pause := firstRetry; wake.Sleep(ctx, pause-firstRetry); pause = min(2*pause, time.Second) {
+			for retry := (wake.Backoff{First: firstRetry, Most: time.Second}); ctx.Err() == nil; retry.Wait(ctx) {
 				began := time.Now()
 				_ = k.links.Use(node, func(s carriage.Service) error {
 					return carriage.Stand(ctx, s, run, k.links.EndSupply(node))
 				})
 				if time.Since(began) > time.Second {
-					pause = firstRetry
+					retry.Reset()
 				}
 			}
 		})

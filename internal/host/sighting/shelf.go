@@ -31,6 +31,7 @@ const sharedBytes = mostListBytes + 1<<10
 // shelve writes the objects after each change, until ctx ends.
 func (b *Book) shelve(ctx context.Context) {
 	s := &shelf{Recovery: *b.config.Shelf, name: shelfPrefix + identity.Public(b.config.Key).String()}
+	retry := wake.Backoff{First: 2 * tellGap, Most: longestRetry}
 	for wait := tellGap; ; wake.Sleep(ctx, wait) {
 		select {
 		case <-ctx.Done():
@@ -42,8 +43,9 @@ func (b *Book) shelve(ctx context.Context) {
 			wake.Raise(b.unshelved)
 		} else if s.write(ctx, b.shelvable) == nil {
 			wait = tellGap
+			retry.Reset()
 		} else { // The nodes report an archive that fails.
-			wait = min(2*wait, longestRetry)
+			wait = retry.Next()
 			wake.Raise(b.unshelved)
 		}
 	}

@@ -64,11 +64,13 @@ type listener struct {
 func (l *listener) stayAttached() {
 	var complained time.Time
 	var hasTried bool
-	for pause := shortestPause; ; pause = min(2*pause, wake.Beat) {
+	retry := wake.Backoff{First: shortestPause, Most: wake.Beat}
+	for {
 		err := errOutOfOffice
 		if !hasTried || l.inOffice() {
 			err = l.attach(func() {
-				pause, complained = shortestPause, time.Time{}
+				retry.Reset()
+				complained = time.Time{}
 				l.log.Info("attached to the front", "front", l.front)
 			})
 		} else {
@@ -82,7 +84,7 @@ func (l *listener) stayAttached() {
 				"error", err)
 			complained = time.Now()
 		}
-		if !wake.Sleep(l.life, pause) {
+		if !retry.Wait(l.life) {
 			return
 		}
 	}

@@ -82,8 +82,8 @@ func (v *canvass) read(ctx context.Context) error {
 
 // await takes denials and reads later heights until they are enough, or it is late.
 func (v *canvass) await(ctx context.Context, late <-chan struct{}, isEnough func() bool) (bool, error) {
-	c, pause := v.client, firstRetry
-	for again := time.After(pause); !isEnough(); {
+	c, retry := v.client, wake.Backoff{First: firstRetry, Most: lastRetry}
+	for again := time.After(retry.Next()); !isEnough(); {
 		select {
 		case d := <-v.answers:
 			v.denials = append(v.denials, d)
@@ -95,8 +95,7 @@ func (v *canvass) await(ctx context.Context, late <-chan struct{}, isEnough func
 			if err := v.read(ctx); err != nil {
 				return false, err
 			}
-			pause = min(2*pause, lastRetry)
-			again = time.After(pause)
+			again = time.After(retry.Next())
 		case <-late:
 			return false, nil
 		}
