@@ -487,6 +487,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
+- [new-call-spends-what-a-lost-call-has-taken](new-call-spends-what-a-lost-call-has-taken.md): A replay ended with a call unbooked, and a new call spent its money.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-an-order](new-disks-forget-an-order.md): A member that replaced its disks forgot another ledger's order.
@@ -711,6 +712,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replaced-validators-lock-other-admins-out](replaced-validators-lock-other-admins-out.md): Replacing validators locked the other admins out.
 - [replacement-node-never-learns-of-the-archive](replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
+- [replay-needs-every-unsent-row-denied](replay-needs-every-unsent-row-denied.md): A replay needed the ledger to deny every unsent row.
+- [replay-runs-a-not-saved-trigger-after-its-rows-outcome](replay-runs-a-not-saved-trigger-after-its-rows-outcome.md): A replay ran a trigger on `not_saved` after the outcome of the row that it makes.
 - [replay-runs-an-unsaved-rows-trigger-too-early](replay-runs-an-unsaved-rows-trigger-too-early.md): A replay ran an unsaved row's trigger too early.
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
@@ -862,6 +865,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
 - [short-disk-strands-a-long-call](short-disk-strands-a-long-call.md): A short disk left a long call overdue for good.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
+- [short-login-gets-no-answer](short-login-gets-no-answer.md): A login that lasted less than its ledger's finality got no answer.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
 - [signer-hangs-at-its-start](signer-hangs-at-its-start.md): A signer whose module hung in its login ignored signals for good.
@@ -1054,6 +1058,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
 - [withdraw-denies-an-invocation](withdraw-denies-an-invocation.md): `Withdraw` denied an invocation that had succeeded.
 - [withdrawal-publishes-the-endorsement](withdrawal-publishes-the-endorsement.md): Withdrawing an endorsement published it.
+- [withdrawal-waits-for-an-unrelated-peer](withdrawal-waits-for-an-unrelated-peer.md): A cancelled row stopped its pair while another peer was unheard.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
 - [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
 - [withdrawn-rows-outcome-waits-for-earlier-rows](withdrawn-rows-outcome-waits-for-earlier-rows.md): A cancelled row's outcome waited behind earlier rows, and a replay put it at its withdrawal.

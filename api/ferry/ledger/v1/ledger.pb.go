@@ -2628,6 +2628,120 @@ func (x *UnsettledResponse) GetNext() uint64 {
 	return 0
 }
 
+type WithdrawalsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalsRequest) Reset() {
+	*x = WithdrawalsRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalsRequest) ProtoMessage() {}
+
+func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *WithdrawalsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *WithdrawalsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type WithdrawalsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Withdrawals []*v1.CallStatus       `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawalsResponse) Reset() {
+	*x = WithdrawalsResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawalsResponse) ProtoMessage() {}
+
+func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WithdrawalsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *WithdrawalsResponse) GetWithdrawals() []*v1.CallStatus {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *WithdrawalsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type PendingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2639,7 +2753,7 @@ type PendingRequest struct {
 
 func (x *PendingRequest) Reset() {
 	*x = PendingRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2765,7 @@ func (x *PendingRequest) String() string {
 func (*PendingRequest) ProtoMessage() {}
 
 func (x *PendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2778,7 @@ func (x *PendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRequest.ProtoReflect.Descriptor instead.
 func (*PendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PendingRequest) GetService() string {
@@ -2693,7 +2807,7 @@ type PendingResponse struct {
 
 func (x *PendingResponse) Reset() {
 	*x = PendingResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2819,7 @@ func (x *PendingResponse) String() string {
 func (*PendingResponse) ProtoMessage() {}
 
 func (x *PendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2832,7 @@ func (x *PendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingResponse.ProtoReflect.Descriptor instead.
 func (*PendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PendingResponse) GetHeight() uint64 {
@@ -2753,7 +2867,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2879,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2892,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2811,7 +2925,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2937,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2950,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2885,7 +2999,7 @@ type ServiceReport struct {
 
 func (x *ServiceReport) Reset() {
 	*x = ServiceReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3011,7 @@ func (x *ServiceReport) String() string {
 func (*ServiceReport) ProtoMessage() {}
 
 func (x *ServiceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3024,7 @@ func (x *ServiceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceReport.ProtoReflect.Descriptor instead.
 func (*ServiceReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ServiceReport) GetService() string {
@@ -2942,7 +3056,7 @@ type UnappliedVerdicts struct {
 
 func (x *UnappliedVerdicts) Reset() {
 	*x = UnappliedVerdicts{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3068,7 @@ func (x *UnappliedVerdicts) String() string {
 func (*UnappliedVerdicts) ProtoMessage() {}
 
 func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3081,7 @@ func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedVerdicts.ProtoReflect.Descriptor instead.
 func (*UnappliedVerdicts) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UnappliedVerdicts) GetService() string {
@@ -3006,7 +3120,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3132,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3145,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type RoutesResponse struct {
@@ -3057,7 +3171,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3183,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3196,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -3160,7 +3274,7 @@ type TroubleReport struct {
 
 func (x *TroubleReport) Reset() {
 	*x = TroubleReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3286,7 @@ func (x *TroubleReport) String() string {
 func (*TroubleReport) ProtoMessage() {}
 
 func (x *TroubleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3299,7 @@ func (x *TroubleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleReport.ProtoReflect.Descriptor instead.
 func (*TroubleReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TroubleReport) GetKind() Trouble {
@@ -3224,7 +3338,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3350,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3363,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -3293,7 +3407,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3419,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3432,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -3355,7 +3469,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3481,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3494,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -3431,7 +3545,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3557,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3570,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -3523,7 +3637,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3649,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3662,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -3591,7 +3705,7 @@ type IncomingRequest struct {
 
 func (x *IncomingRequest) Reset() {
 	*x = IncomingRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3717,7 @@ func (x *IncomingRequest) String() string {
 func (*IncomingRequest) ProtoMessage() {}
 
 func (x *IncomingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3730,7 @@ func (x *IncomingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingRequest.ProtoReflect.Descriptor instead.
 func (*IncomingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IncomingRequest) GetService() string {
@@ -3643,7 +3757,7 @@ type IncomingResponse struct {
 
 func (x *IncomingResponse) Reset() {
 	*x = IncomingResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3769,7 @@ func (x *IncomingResponse) String() string {
 func (*IncomingResponse) ProtoMessage() {}
 
 func (x *IncomingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3782,7 @@ func (x *IncomingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingResponse.ProtoReflect.Descriptor instead.
 func (*IncomingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *IncomingResponse) GetCalls() []*IncomingCall {
@@ -3690,7 +3804,7 @@ type IncomingCall struct {
 
 func (x *IncomingCall) Reset() {
 	*x = IncomingCall{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3816,7 @@ func (x *IncomingCall) String() string {
 func (*IncomingCall) ProtoMessage() {}
 
 func (x *IncomingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3829,7 @@ func (x *IncomingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncomingCall.ProtoReflect.Descriptor instead.
 func (*IncomingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IncomingCall) GetPair() *v1.Pair {
@@ -3749,7 +3863,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3875,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3888,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RegistryRequest) GetOwnOnly() bool {
@@ -3801,7 +3915,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3927,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3940,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -3877,7 +3991,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4003,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4016,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -3936,7 +4050,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4062,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4075,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3989,7 +4103,7 @@ type AdminLogRequest struct {
 
 func (x *AdminLogRequest) Reset() {
 	*x = AdminLogRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4115,7 @@ func (x *AdminLogRequest) String() string {
 func (*AdminLogRequest) ProtoMessage() {}
 
 func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4128,7 @@ func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
 func (*AdminLogRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AdminLogRequest) GetFrom() uint64 {
@@ -4044,7 +4158,7 @@ type AdminLogResponse struct {
 
 func (x *AdminLogResponse) Reset() {
 	*x = AdminLogResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4170,7 @@ func (x *AdminLogResponse) String() string {
 func (*AdminLogResponse) ProtoMessage() {}
 
 func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4183,7 @@ func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
 func (*AdminLogResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AdminLogResponse) GetHeight() uint64 {
@@ -4102,7 +4216,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4114,7 +4228,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4127,7 +4241,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -4150,7 +4264,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4276,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4289,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -4222,7 +4336,7 @@ type DocumentsRequest struct {
 
 func (x *DocumentsRequest) Reset() {
 	*x = DocumentsRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4348,7 @@ func (x *DocumentsRequest) String() string {
 func (*DocumentsRequest) ProtoMessage() {}
 
 func (x *DocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4361,7 @@ func (x *DocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentsRequest.ProtoReflect.Descriptor instead.
 func (*DocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DocumentsRequest) GetService() string {
@@ -4333,7 +4447,7 @@ type DocumentsResponse struct {
 
 func (x *DocumentsResponse) Reset() {
 	*x = DocumentsResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4459,7 @@ func (x *DocumentsResponse) String() string {
 func (*DocumentsResponse) ProtoMessage() {}
 
 func (x *DocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4472,7 @@ func (x *DocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentsResponse.ProtoReflect.Descriptor instead.
 func (*DocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DocumentsResponse) GetHeight() uint64 {
@@ -4484,7 +4598,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4610,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4623,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Transfer) GetNumber() uint64 {
@@ -4770,6 +4884,13 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x11UnsettledResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"B\n" +
+	"\x12WithdrawalsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"y\n" +
+	"\x13WithdrawalsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2\x14.ferry.v1.CallStatusR\vwithdrawals\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\">\n" +
 	"\x0ePendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
@@ -4959,7 +5080,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
 	"\x14TROUBLE_SLOW_ARCHIVE\x10\r\x12\x16\n" +
 	"\x12TROUBLE_SLOW_LINKS\x10=\x12\x15\n" +
-	"\x11TROUBLE_SLOW_DISK\x10>2\xb5\r\n" +
+	"\x11TROUBLE_SLOW_DISK\x10>2\x8f\x0e\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
@@ -4974,7 +5095,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
 	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12L\n" +
 	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12R\n" +
-	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12I\n" +
+	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12X\n" +
+	"\vWithdrawals\x12#.ferry.ledger.v1.WithdrawalsRequest\x1a$.ferry.ledger.v1.WithdrawalsResponse\x12I\n" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12Q\n" +
 	"\bIncoming\x12 .ferry.ledger.v1.IncomingRequest\x1a!.ferry.ledger.v1.IncomingResponse0\x01\x12O\n" +
@@ -4997,79 +5119,81 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
-	(Interest)(0),             // 0: ferry.ledger.v1.Interest
-	(Admission)(0),            // 1: ferry.ledger.v1.Admission
-	(Section)(0),              // 2: ferry.ledger.v1.Section
-	(Trouble)(0),              // 3: ferry.ledger.v1.Trouble
-	(*Watch)(nil),             // 4: ferry.ledger.v1.Watch
-	(*CarryRequest)(nil),      // 5: ferry.ledger.v1.CarryRequest
-	(*CarryResponse)(nil),     // 6: ferry.ledger.v1.CarryResponse
-	(*Head)(nil),              // 7: ferry.ledger.v1.Head
-	(*Cursor)(nil),            // 8: ferry.ledger.v1.Cursor
-	(*ReadRouteRequest)(nil),  // 9: ferry.ledger.v1.ReadRouteRequest
-	(*ReadRouteResponse)(nil), // 10: ferry.ledger.v1.ReadRouteResponse
-	(*RotationsRequest)(nil),  // 11: ferry.ledger.v1.RotationsRequest
-	(*RotationsResponse)(nil), // 12: ferry.ledger.v1.RotationsResponse
-	(*ReadTailsRequest)(nil),  // 13: ferry.ledger.v1.ReadTailsRequest
-	(*ReadTailsResponse)(nil), // 14: ferry.ledger.v1.ReadTailsResponse
-	(*SurveyRequest)(nil),     // 15: ferry.ledger.v1.SurveyRequest
-	(*SurveyResponse)(nil),    // 16: ferry.ledger.v1.SurveyResponse
-	(*Brief)(nil),             // 17: ferry.ledger.v1.Brief
-	(*SubmitRequest)(nil),     // 18: ferry.ledger.v1.SubmitRequest
-	(*SubmitResponse)(nil),    // 19: ferry.ledger.v1.SubmitResponse
-	(*FollowRequest)(nil),     // 20: ferry.ledger.v1.FollowRequest
-	(*FollowResponse)(nil),    // 21: ferry.ledger.v1.FollowResponse
-	(*FindRequest)(nil),       // 22: ferry.ledger.v1.FindRequest
-	(*FindResponse)(nil),      // 23: ferry.ledger.v1.FindResponse
-	(*Block)(nil),             // 24: ferry.ledger.v1.Block
-	(*Timing)(nil),            // 25: ferry.ledger.v1.Timing
-	(*InfoRequest)(nil),       // 26: ferry.ledger.v1.InfoRequest
-	(*InfoResponse)(nil),      // 27: ferry.ledger.v1.InfoResponse
-	(*CallRef)(nil),           // 28: ferry.ledger.v1.CallRef
-	(*LookupRequest)(nil),     // 29: ferry.ledger.v1.LookupRequest
-	(*LookupResponse)(nil),    // 30: ferry.ledger.v1.LookupResponse
-	(*PairsRequest)(nil),      // 31: ferry.ledger.v1.PairsRequest
-	(*PairsResponse)(nil),     // 32: ferry.ledger.v1.PairsResponse
-	(*UnsettledRequest)(nil),  // 33: ferry.ledger.v1.UnsettledRequest
-	(*UnsettledResponse)(nil), // 34: ferry.ledger.v1.UnsettledResponse
-	(*PendingRequest)(nil),    // 35: ferry.ledger.v1.PendingRequest
-	(*PendingResponse)(nil),   // 36: ferry.ledger.v1.PendingResponse
-	(*HeldRequest)(nil),       // 37: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 38: ferry.ledger.v1.HeldResponse
-	(*ServiceReport)(nil),     // 39: ferry.ledger.v1.ServiceReport
-	(*UnappliedVerdicts)(nil), // 40: ferry.ledger.v1.UnappliedVerdicts
-	(*RoutesRequest)(nil),     // 41: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 42: ferry.ledger.v1.RoutesResponse
-	(*TroubleReport)(nil),     // 43: ferry.ledger.v1.TroubleReport
-	(*Validators)(nil),        // 44: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 45: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 46: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 47: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 48: ferry.ledger.v1.Inbox
-	(*IncomingRequest)(nil),   // 49: ferry.ledger.v1.IncomingRequest
-	(*IncomingResponse)(nil),  // 50: ferry.ledger.v1.IncomingResponse
-	(*IncomingCall)(nil),      // 51: ferry.ledger.v1.IncomingCall
-	(*RegistryRequest)(nil),   // 52: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 53: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 54: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 55: ferry.ledger.v1.QueryResponse
-	(*AdminLogRequest)(nil),   // 56: ferry.ledger.v1.AdminLogRequest
-	(*AdminLogResponse)(nil),  // 57: ferry.ledger.v1.AdminLogResponse
-	(*EvidenceRequest)(nil),   // 58: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 59: ferry.ledger.v1.EvidenceResponse
-	(*DocumentsRequest)(nil),  // 60: ferry.ledger.v1.DocumentsRequest
-	(*DocumentsResponse)(nil), // 61: ferry.ledger.v1.DocumentsResponse
-	(*Transfer)(nil),          // 62: ferry.ledger.v1.Transfer
-	nil,                       // 63: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	(*v1.Pair)(nil),           // 64: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 65: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 66: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 67: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 68: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 69: ferry.v1.WaitingCall
-	(*v1.Erasure)(nil),        // 70: ferry.v1.Erasure
+	(Interest)(0),               // 0: ferry.ledger.v1.Interest
+	(Admission)(0),              // 1: ferry.ledger.v1.Admission
+	(Section)(0),                // 2: ferry.ledger.v1.Section
+	(Trouble)(0),                // 3: ferry.ledger.v1.Trouble
+	(*Watch)(nil),               // 4: ferry.ledger.v1.Watch
+	(*CarryRequest)(nil),        // 5: ferry.ledger.v1.CarryRequest
+	(*CarryResponse)(nil),       // 6: ferry.ledger.v1.CarryResponse
+	(*Head)(nil),                // 7: ferry.ledger.v1.Head
+	(*Cursor)(nil),              // 8: ferry.ledger.v1.Cursor
+	(*ReadRouteRequest)(nil),    // 9: ferry.ledger.v1.ReadRouteRequest
+	(*ReadRouteResponse)(nil),   // 10: ferry.ledger.v1.ReadRouteResponse
+	(*RotationsRequest)(nil),    // 11: ferry.ledger.v1.RotationsRequest
+	(*RotationsResponse)(nil),   // 12: ferry.ledger.v1.RotationsResponse
+	(*ReadTailsRequest)(nil),    // 13: ferry.ledger.v1.ReadTailsRequest
+	(*ReadTailsResponse)(nil),   // 14: ferry.ledger.v1.ReadTailsResponse
+	(*SurveyRequest)(nil),       // 15: ferry.ledger.v1.SurveyRequest
+	(*SurveyResponse)(nil),      // 16: ferry.ledger.v1.SurveyResponse
+	(*Brief)(nil),               // 17: ferry.ledger.v1.Brief
+	(*SubmitRequest)(nil),       // 18: ferry.ledger.v1.SubmitRequest
+	(*SubmitResponse)(nil),      // 19: ferry.ledger.v1.SubmitResponse
+	(*FollowRequest)(nil),       // 20: ferry.ledger.v1.FollowRequest
+	(*FollowResponse)(nil),      // 21: ferry.ledger.v1.FollowResponse
+	(*FindRequest)(nil),         // 22: ferry.ledger.v1.FindRequest
+	(*FindResponse)(nil),        // 23: ferry.ledger.v1.FindResponse
+	(*Block)(nil),               // 24: ferry.ledger.v1.Block
+	(*Timing)(nil),              // 25: ferry.ledger.v1.Timing
+	(*InfoRequest)(nil),         // 26: ferry.ledger.v1.InfoRequest
+	(*InfoResponse)(nil),        // 27: ferry.ledger.v1.InfoResponse
+	(*CallRef)(nil),             // 28: ferry.ledger.v1.CallRef
+	(*LookupRequest)(nil),       // 29: ferry.ledger.v1.LookupRequest
+	(*LookupResponse)(nil),      // 30: ferry.ledger.v1.LookupResponse
+	(*PairsRequest)(nil),        // 31: ferry.ledger.v1.PairsRequest
+	(*PairsResponse)(nil),       // 32: ferry.ledger.v1.PairsResponse
+	(*UnsettledRequest)(nil),    // 33: ferry.ledger.v1.UnsettledRequest
+	(*UnsettledResponse)(nil),   // 34: ferry.ledger.v1.UnsettledResponse
+	(*WithdrawalsRequest)(nil),  // 35: ferry.ledger.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil), // 36: ferry.ledger.v1.WithdrawalsResponse
+	(*PendingRequest)(nil),      // 37: ferry.ledger.v1.PendingRequest
+	(*PendingResponse)(nil),     // 38: ferry.ledger.v1.PendingResponse
+	(*HeldRequest)(nil),         // 39: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),        // 40: ferry.ledger.v1.HeldResponse
+	(*ServiceReport)(nil),       // 41: ferry.ledger.v1.ServiceReport
+	(*UnappliedVerdicts)(nil),   // 42: ferry.ledger.v1.UnappliedVerdicts
+	(*RoutesRequest)(nil),       // 43: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),      // 44: ferry.ledger.v1.RoutesResponse
+	(*TroubleReport)(nil),       // 45: ferry.ledger.v1.TroubleReport
+	(*Validators)(nil),          // 46: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),        // 47: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),           // 48: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),       // 49: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),               // 50: ferry.ledger.v1.Inbox
+	(*IncomingRequest)(nil),     // 51: ferry.ledger.v1.IncomingRequest
+	(*IncomingResponse)(nil),    // 52: ferry.ledger.v1.IncomingResponse
+	(*IncomingCall)(nil),        // 53: ferry.ledger.v1.IncomingCall
+	(*RegistryRequest)(nil),     // 54: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),    // 55: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),        // 56: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),       // 57: ferry.ledger.v1.QueryResponse
+	(*AdminLogRequest)(nil),     // 58: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),    // 59: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),     // 60: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),    // 61: ferry.ledger.v1.EvidenceResponse
+	(*DocumentsRequest)(nil),    // 62: ferry.ledger.v1.DocumentsRequest
+	(*DocumentsResponse)(nil),   // 63: ferry.ledger.v1.DocumentsResponse
+	(*Transfer)(nil),            // 64: ferry.ledger.v1.Transfer
+	nil,                         // 65: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	(*v1.Pair)(nil),             // 66: ferry.v1.Pair
+	(*v1.CallStatus)(nil),       // 67: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),       // 68: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),      // 69: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),      // 70: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),      // 71: ferry.v1.WaitingCall
+	(*v1.Erasure)(nil),          // 72: ferry.v1.Erasure
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -5087,84 +5211,87 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	2,  // 12: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	24, // 13: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
 	25, // 14: ferry.ledger.v1.Block.timing:type_name -> ferry.ledger.v1.Timing
-	63, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	64, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	65, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	66, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	28, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	65, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	64, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	66, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	66, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
-	67, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	66, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	40, // 24: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
-	39, // 25: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	68, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	44, // 27: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	43, // 28: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
-	3,  // 29: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
-	46, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	64, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	48, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	64, // 33: ferry.ledger.v1.InboxResponse.kept:type_name -> ferry.v1.Pair
-	66, // 34: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	69, // 35: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	51, // 36: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
-	64, // 37: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
-	69, // 38: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
-	65, // 39: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
-	70, // 40: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
-	62, // 41: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
-	62, // 42: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
-	70, // 43: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
-	5,  // 44: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 45: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	13, // 46: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	11, // 47: ferry.ledger.v1.LedgerService.Rotations:input_type -> ferry.ledger.v1.RotationsRequest
-	15, // 48: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	26, // 49: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	18, // 50: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	20, // 51: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	22, // 52: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	29, // 53: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	31, // 54: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	37, // 55: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	35, // 56: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	33, // 57: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	41, // 58: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	45, // 59: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	49, // 60: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
-	52, // 61: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	54, // 62: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	58, // 63: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	56, // 64: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	60, // 65: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
-	6,  // 66: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 67: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	14, // 68: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	12, // 69: ferry.ledger.v1.LedgerService.Rotations:output_type -> ferry.ledger.v1.RotationsResponse
-	16, // 70: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	27, // 71: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	19, // 72: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	21, // 73: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	23, // 74: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	30, // 75: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	32, // 76: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	38, // 77: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	36, // 78: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	34, // 79: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	42, // 80: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	47, // 81: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	50, // 82: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
-	53, // 83: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	55, // 84: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	59, // 85: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	57, // 86: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	61, // 87: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
-	66, // [66:88] is the sub-list for method output_type
-	44, // [44:66] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	67, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	66, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	68, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	68, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
+	67, // 22: ferry.ledger.v1.WithdrawalsResponse.withdrawals:type_name -> ferry.v1.CallStatus
+	69, // 23: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	68, // 24: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	42, // 25: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
+	41, // 26: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
+	70, // 27: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	46, // 28: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	45, // 29: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
+	3,  // 30: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
+	48, // 31: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	66, // 32: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	50, // 33: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	66, // 34: ferry.ledger.v1.InboxResponse.kept:type_name -> ferry.v1.Pair
+	68, // 35: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	71, // 36: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	53, // 37: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
+	66, // 38: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
+	71, // 39: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
+	67, // 40: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
+	72, // 41: ferry.ledger.v1.DocumentsResponse.erasure:type_name -> ferry.v1.Erasure
+	64, // 42: ferry.ledger.v1.DocumentsResponse.loan:type_name -> ferry.ledger.v1.Transfer
+	64, // 43: ferry.ledger.v1.DocumentsResponse.wants:type_name -> ferry.ledger.v1.Transfer
+	72, // 44: ferry.ledger.v1.DocumentsResponse.erasures:type_name -> ferry.v1.Erasure
+	5,  // 45: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 46: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	13, // 47: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	11, // 48: ferry.ledger.v1.LedgerService.Rotations:input_type -> ferry.ledger.v1.RotationsRequest
+	15, // 49: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	26, // 50: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	18, // 51: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	20, // 52: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	22, // 53: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	29, // 54: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	31, // 55: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	39, // 56: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	37, // 57: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	33, // 58: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	35, // 59: ferry.ledger.v1.LedgerService.Withdrawals:input_type -> ferry.ledger.v1.WithdrawalsRequest
+	43, // 60: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	47, // 61: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	51, // 62: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	54, // 63: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	56, // 64: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	60, // 65: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	58, // 66: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	62, // 67: ferry.ledger.v1.LedgerService.Documents:input_type -> ferry.ledger.v1.DocumentsRequest
+	6,  // 68: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 69: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	14, // 70: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	12, // 71: ferry.ledger.v1.LedgerService.Rotations:output_type -> ferry.ledger.v1.RotationsResponse
+	16, // 72: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	27, // 73: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	19, // 74: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	21, // 75: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	23, // 76: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	30, // 77: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	32, // 78: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	40, // 79: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	38, // 80: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	34, // 81: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	36, // 82: ferry.ledger.v1.LedgerService.Withdrawals:output_type -> ferry.ledger.v1.WithdrawalsResponse
+	44, // 83: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	49, // 84: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	52, // 85: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	55, // 86: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	57, // 87: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	61, // 88: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	59, // 89: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	63, // 90: ferry.ledger.v1.LedgerService.Documents:output_type -> ferry.ledger.v1.DocumentsResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -5178,7 +5305,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
