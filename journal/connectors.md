@@ -87,6 +87,15 @@ That showed only with a backlog, because the app's inserts were slower still. Ke
 
 While a snapshot stays open no dead row goes, and a scan passes them all. At 100 payments a second each way, the pages read for a payment went from 243 to 561 in 150 s.
 The announcements were 241 of those, and now begin at the oldest transaction that may have left one. With blocks of 200 ms the run then went from 294 to 633, nearly all of it in `ferry.pairs` and `ferry.copies`.
-Those rows are updated in place, and even an index that finds the newest version first leaves the check of the primary key to pass the others. So they need a design with no key, which was not built.
+Those rows are updated in place, and even an index that finds the newest version first leaves the check of the primary key to pass the others. So they need a design with no such key.
+
+One was built later, and is in `experiments/marks/`. Each counter is part of its key, so a read finds the greatest first, and `ferry.pairs` becomes a view. Both builds ran once, side by side, on a machine with seven times more work than cores.
+
+| Pages for a payment, in each half minute | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Rows updated in place | 251 | 253 | 358 | 416 | 395 |
+| Counters as keys | 273 | 243 | 324 | 343 | 291 |
+
+It was not taken. The reads of `ferry.incoming` still doubled, for a cause that was not found, and cursors are still updated in place. Each heartbeat would make two calls for every pair, and each batch would leave dead index entries with no snapshot open too. Those costs could not be measured on that machine.
 
 One run went to 1,893 pages. Once the inbox had been analysed while nearly empty, a look-up by pair and ordinal seems to have scanned the index of the replay's order. That index is now partial, and the next run had no such jump.

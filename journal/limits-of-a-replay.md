@@ -84,6 +84,14 @@ Ferry gives `reserve` and `commit` that result, and reports any other. A complet
 
 Ferry could stop the replay at each mismatch. That books nothing rightly, and a result with a time in it would stop every replay at every call.
 
+## Two waits that stay
+
+**One failing event stops a replay.** Take a trigger that fails now, and a later outcome whose row is lost. In one history the trigger had paid and made that row, and in the other it was failing already and the app had entered the row. If the row has a key of the app's, the backup and the ledger are the same in both.
+To go on spends the money twice in the first, so only the operator can let it. Going on unasked is safe only when nothing is missing behind the event, which is the rarer case and was not built.
+
+**Triggers' calls wait for another service's ledger.** A database can be copied, be left while the connectors work on the copy, and then be used again. Its server, its identity and all its rows are as they would be had the connectors only been stopped.
+The other service may have made a call on the copy, which this service's trigger would repeat. Only that service's ledger has it. A copy that remembered its database could not help after its own restart, which is the case that waits.
+
 ## The app's own writers
 
 A server that opens on a backup has, byte for byte, what one has that crashed just as the backup ended. Only the ledger can tell them apart, and the app may commit before any connector has asked it.

@@ -50,6 +50,23 @@ func TestARowThatReserveMakesAgainHasItsOutcomeInTurn(t *testing.T) {
 		b.differs(written, "1, 2"))
 }
 
+// The trigger was failing before the backup, so it has paid nothing.
+func TestAPairThatFailsInAReplayHoldsUpNoOther(t *testing.T) {
+	b := south(t)
+	b.prefix("settle", "IF NEW.key = 'bad' THEN RAISE 'never'; END IF;")
+	b.connect()
+	b.exec(insert("bad"))
+	b.becomes(problems, "south/bank to north/echo lane 0 applying")
+	backup := b.server.Backup()
+	b.send(payment(0, "bob", 1))("executed")
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("SELECT ferry.is_replaying()", "true")
+	b.keepsFailing("south/bank to north/echo lane 0")
+	openbug.Shows(t, "One failing event stops a whole database in a replay",
+		b.differs(accounts, "ann 1000 0, bob 1001 0"))
+}
+
 func TestAReserveThatRunsAgainBooksWhatItsCallerWasTold(t *testing.T) {
 	b := south(t)
 	b.exec("CREATE TABLE tickets (ticket text)")
