@@ -2,6 +2,7 @@ package sites_test
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -149,5 +151,6 @@ func TestARehearsalWhoseCheckpointIsGoneIsToldToCopyItsFirstMachine(t *testing.T
 	}
 	join := "restore port --rehearsal --generation " + done.Generation.String()
 	second.Expect(join, 1, "a copy of the first machine's data")
+	openbug.Shows(t, "A rehearsal's later machines may find its checkpoint pruned", errors.New("it was refused"))
 	second.Expect(join+" "+first.Layout.NodeData("port.node0"), 0)
 }

@@ -195,3 +195,29 @@ func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.
 		}
 	})
 }
+
+// B1: a peer that was restored has its cursor, and no attestation of the block that it took.
+func TestAPeersBareWordThatItHasTakenMoreKeepsItInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		shown   []int
+		doubted []string
+	}{
+		"nothing":        {nil, []string{"customs"}},
+		"an older block": {[]int{-1}, []string{"customs"}},
+		"a block since":  {[]int{-1, 1}, nil},
+	} {
+		onNode(t, func(n *node) {
+			n.tip.CheckFence, n.tip.Running = func(context.Context, uint64) error { return nil }, true
+			var shown [][]byte
+			for _, ahead := range c.shown {
+				shown = append(shown, n.block(uint64(int(n.tip.Height)+ahead), ago(0)))
+			}
+			customs := of("customs", 1, Source{Name: "customs", Ask: func(context.Context, Tip) ([][]byte, error) {
+				return shown, sighting.ErrOldData
+			}})
+			if found, _ := n.start(append(cast("archive+"), customs)...); !slices.Equal(found.Doubted, c.doubted) {
+				n.t.Errorf("when the peer shows %s, the node doubts %q", name, found.Doubted)
+			}
+		})
+	}
+}

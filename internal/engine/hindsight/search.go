@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -183,7 +184,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			}
 			if settled && errors.Is(r.err, ErrDismissed) {
 				return fmt.Errorf("%s: %w", r.source, r.err)
-			} else if settled && errors.Is(r.err, sighting.ErrOldData) {
+			} else if settled && errors.Is(r.err, sighting.ErrOldData) && !((doubts || p.doubting) && s.isBare(tip, r)) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
 			p.take(r, proofs)
@@ -211,6 +212,15 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			return nil
 		}
 	}
+}
+
+// isBare reports whether a member's node has shown no block that may hold the segment which it says it has taken. A
+// restored one has its cursor and no attestations, so its word is all that tells of a lost call.
+func (s *Search) isBare(tip Tip, r reply) bool {
+	return r.of.Role == Member && !slices.ContainsFunc(r.untrusted, func(untrusted []byte) bool {
+		proof := s.Check(Tip{GenesisMs: tip.GenesisMs, Root: tip.Root}, r.source, untrusted)
+		return proof == nil || proof.Height > tip.Height // Later validators may have signed one that fails.
+	})
 }
 
 func (p *poll) retryAfter(sofar time.Duration, settled bool) time.Duration {
