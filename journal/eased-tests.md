@@ -9,7 +9,7 @@ Several tests had been changed after they failed, or with the code that they tes
 | The gateway's overload tests, for its own ledger | Eased with no need: their calls got timeouts of 10 or 50 s in place of ten minutes. | They have the old workload again, and pass. |
 | The same, for a peer | **Weaker, and the product with them.** With the old workload, a peer that is offered twice what it can do has calls 44 to 64 s late, where the test allowed 10. [Admission](waiting-unsaved.md) now saves whatever will end within its timeout. | Not restored, since that would undo the design. A call with a long timeout can wait far longer than under 0.7.0. |
 | `TestOneSlowBlockLimitsASurgeButNotWhatAPauseLeftR8` | Deleted with the guess that it tested. Its two halves are in the tests of a standstill and of a starved ledger, with no bound of one block. | Nothing |
-| `TestASlowSendHandlerIsSpreadOverBlocks` | Unchanged. Two causes in the product were [mended](bugs/lost-rounds-end-the-judging.md). | It passed 15 more runs on crowded cores. |
+| `TestASlowSendHandlerIsSpreadOverBlocks` | Unchanged. Two causes in the product were [mended](bugs/lost-rounds-end-the-judging.md). | It passed 30 more runs on crowded cores. |
 | `TestAFarServerThatHangsIsSoonFoundThoughRequestsKeepComing` | Its first bound was written with the code, a minute before it was raised. Time is simulated, and the server is found after 3.3 round trips. | The bound is 3.5, in place of 4. |
 | `TestTwoMembersThatTakeNoConnectionsCallEachOtherThroughAFront` | As strict. The wait is set-up: a restore is right to refuse while it cannot ask a member. | Nothing |
 | `TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock` | As strict for its bug. Each move needs its own reason in the log, and a shunning fails it. A relay that took a sound adapter for silent would pass. | Nothing |
