@@ -30,4 +30,4 @@ Several tests had been changed after they failed, or with the code that they tes
 
 With 500 ms added to one in six of a node's syncs, other checks of conformance fail too: that node stopped answering, once for two minutes. That was not traced.
 
-One failure of `TestPromises` was the runner's. Its shell ended while the test had two processes paused, and the kernel hung up on those.
+Two failures of `TestPromises` were the runner's. Once its shell ended while the test had two processes paused, and the kernel hung up on those. Once it deleted the test's program.

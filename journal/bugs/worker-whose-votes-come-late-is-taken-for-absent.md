@@ -10,4 +10,4 @@ Any ballot or timed heartbeat now shows that the service is at work, void or not
 
 The cost: beside a copy that states no concurrency and neglects a pair, another copy's void votes keep that pair's call from stalling. Its deadline still ends it.
 
-`TestAWorkerWhoseVoidWordsKeepLandingIsNotAbsentW6` in `broker` shows it.
+`TestAWorkerWhoseVoidWordsKeepLandingIsNotAbsentW6` in `broker` shows it. The script was then right in six runs of six, which at its old rate would happen one time in four.
