@@ -153,7 +153,7 @@ func TestManyMembersThatHangHoldUpNoOthersDocuments(t *testing.T) {
 	}
 	w.Start("customs.gateway0", "customs.gateway1")
 	// The fetches from the banks wait twice as long each time.
-	for began := time.Now(); time.Since(began) < 30*time.Second; {
+	for began := time.Now(); time.Since(began) < 45*time.Second; {
 		w.expectEnd(client.Call{
 			From: "echo", To: "customs/echo", Attachments: w.upload(w.port, random(10)), Timeout: 20 * time.Second,
 		}, 0, "")
