@@ -201,7 +201,7 @@ func (b *Block) runAbandon(p *pair, index uint64, d *deferred) *failure {
 	h := b.openAside(Run{Service: service.Name, Handler: "Abandon", Pair: b.addresses(p), Index: index}, true)
 	h.asideParent = event.AppendParent(nil, p.place(index), true)
 	outcome := contract.Outcome{Pair: b.addresses(p), Index: index, Reason: b.whyAbandoned(d)}
-	return h.runOwed(p, func() error { return service.handlers.Abandon(h, outcome) })
+	return h.runOwed(p, nil, func() error { return service.handlers.Abandon(h, outcome) })
 }
 
 // ending is the last verdict on a pending call.

@@ -3,10 +3,12 @@ package broker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -24,14 +26,17 @@ type insistence struct {
 	metUnheard bool
 	// insistsFor is set in the second run, and is the pair whose handler that is.
 	insistsFor *pair
+	// followsLoss is set there if the handler is for a call that was itself given up.
+	followsLoss bool
 }
 
-// runOwed is run for such a handler of a pair.
-func (h *handlerContext) runOwed(p *pair, handler func() error) *failure {
+// runOwed is run for such a handler of a pair. The deal is that of an outcome, if it has one.
+func (h *handlerContext) runOwed(p *pair, deal *event.Deal, handler func() error) *failure {
 	failed, diskLow := h.run(handler), h.block.env.Proposal.DiskLow
 	if failed != nil && h.balked && !diskLow {
 		h.begin()
 		h.insistsFor = cmp.Or(p.early, p)
+		h.followsLoss = p.routes.gone() || deal != nil && h.block.wasGivenUp(deal)
 		failed = h.run(handler)
 	}
 	if failed != nil && (h.balked && diskLow || h.metUnheard) { // That will pass, so this is not its last word.
@@ -51,12 +56,20 @@ func (h *handlerContext) insistsNow() bool {
 	return h.block.settings.versions.Rules >= registry.GuardedRules && !h.balks()
 }
 
+// givesUp reports whether a call that could only wait for ever is to be saved and rolled back. Its own outcome's
+// handler gives up no other, since no round trip would pace those and they might never end.
+func (h *handlerContext) givesUp() bool { return h.insistsNow() && !h.followsLoss }
+
+func (b *Block) wasGivenUp(deal *event.Deal) bool {
+	return deal.DeadlineMs == longExpiredMs ||
+		slices.ContainsFunc(deal.Legs, func(leg route.LegEntry) bool { return b.routesWith(leg.To.Ledger).gone() })
+}
+
 // refuseClosed returns the refusal of a call to a peer that takes no new ones, if there is one.
 func (h *handlerContext) refuseClosed(r *peerRoutes) event.Result {
 	b := h.block
 	switch closed := b.settings.closed[r.peer.Name]; {
-	// The outcomes of calls to a peer that is gone make no more such calls, or they might never end.
-	case r.gone() && h.insistsNow() && !h.insistsFor.routes.gone():
+	case r.gone() && h.givesUp():
 	case closed != "" && (b.isParting(r) || h.balks()):
 		return event.Result{Code: event.PeerClosed, Detail: closed}
 	case r.gone():
@@ -71,7 +84,7 @@ func (h *handlerContext) refuseClosed(r *peerRoutes) event.Result {
 // expired. Its destination then keeps nothing of it, so it needs no place (L1).
 func (h *handlerContext) reserveOwn(op *txn.Op, t *target) (contract.Call, event.Result) {
 	call, refusal := h.reserve(op, t)
-	if t.standsStill && h.insistsNow() {
+	if t.standsStill && h.givesUp() {
 		*t = *h.block.targetOf(op)
 		t.expired = true
 		return h.reserve(op, t)

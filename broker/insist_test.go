@@ -386,3 +386,66 @@ func TestR6AnAbandonThatCouldNotInsistOnAShortDiskRunsAgain(t *testing.T) {
 	f.rounds(4, f.all...)
 	f.equal(f.a.View().Routes()[1].Deferred, uint64(0))
 }
+
+// retrying has a's Callback propose a deal, and its Rollback propose it again. The deal's first leg is c's.
+func retrying(t *testing.T, terms registry.Terms) (f *dealing, tries func() int) {
+	propose := func(ctx contract.Context, o contract.Outcome) error {
+		if o.To.Ledger != "c" {
+			return nil
+		}
+		_, err := ctx.Send(contract.Request{Legs: []contract.Leg{{To: txn.AddressOf("c/echo")}, {To: appOf("b")}}})
+		return err
+	}
+	deferring := map[string]contract.Contract{"app": {
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Long {
+				return nil, ctx.Defer()
+			}
+			return nil, nil
+		},
+	}}
+	all := brokertest.New(t, terms,
+		brokertest.Spec{Name: "a", Services: map[string]contract.Contract{"app": {Callback: propose, Rollback: propose}}},
+		brokertest.Spec{Name: "b", Services: deferring}, brokertest.Spec{Name: "c", Services: deferring})
+	f = &dealing{fixture: &fixture{T: t, a: all[0], b: all[1], c: all[2]}, all: all}
+	return f, func() int { return len(f.a.Outcomes()) - f.reasonsWith("c")[contract.Executed] }
+}
+
+func TestR6ARollbackThatProposesItsDealWithTheGoneAgainIsNotRunForEver(t *testing.T) {
+	f, tries := retrying(t, brokertest.Terms())
+	f.settle(f.a, "b")
+	f.callC(0, "")
+	f.rounds(30, f.a, f.c)
+	f.equal([]int{len(f.a.Outcomes()), tries()}, []int{1, 0}) // The deal's Rollback holds up its own pair.
+}
+
+func TestR6ARollbackThatProposesItsExpiredDealAgainWaitsForAPlace(t *testing.T) {
+	terms := smallWindows()
+	terms.RouteCalls *= 2
+	f, tries := retrying(t, terms)
+	f.rounds(2, f.all...)
+	for i := range 4 * terms.RouteCalls {
+		f.a.Do(txn.Op{Kind: txn.Send, Service: "app", Key: fmt.Sprint("long", i), Peer: appOf("b"), Long: true,
+			Timeout: time.Hour})
+		f.rounds(2, f.all...)
+	}
+	f.rounds(12, f.all...)
+	f.callC(0, "")
+	f.rounds(30, f.all...)
+	f.equal([]int{len(f.a.Outcomes()), tries()}, []int{1, 0})
+}
+
+func TestR6ALedgersOwnOutageIsNoStandstillOfALongWindow(t *testing.T) {
+	f := insisting(t, smallWindows(), longToB)
+	calls := int(smallWindows().RouteCalls) + 1
+	for range calls {
+		f.callC(0, "")
+	}
+	waits := func() bool { return f.reasonsWith("c")[contract.Executed] < calls }
+	f.equal(waits(), true)
+	f.wait(time.Minute)
+	f.rounds(3, f.all...)
+	f.equal(waits(), true)
+	f.rounds(15, f.all...)
+	f.equal(waits(), false)
+}

@@ -308,7 +308,7 @@ func (b *Block) runForLeg(
 		Pair: b.addresses(p), Index: index, Deadline: time.UnixMilli(b.inBlockTime(l.DeadlineMs)).UTC(), Long: true,
 	}
 	u, _ := b.use(p, index)
-	return h.runOwed(p, func() error {
+	return h.runOwed(p, nil, func() error {
 		call.Attachments = u.refs.Attachments()
 		call.Payload, call.Deal = h.lend(payload), l.Deal()
 		return handler(h, call)

@@ -38,7 +38,8 @@ func (b *Block) noteLongMove(places *longPlaces) {
 
 func (b *Block) standsStill(places *longPlaces) bool {
 	patience := max(longStandstill, longStandstillIntervals*b.env.Interval)
-	return places.taken > 0 && b.nowMs-places.movedMs >= patience.Milliseconds()
+	resumedMs := b.stall().resumedMs + b.stall().lostMs // No place could be freed during the ledger's own outage.
+	return places.taken > 0 && b.nowMs-max(places.movedMs, resumedMs) >= patience.Milliseconds()
 }
 
 // longOwners name the two tallies in which a source's pair has its places.

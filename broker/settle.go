@@ -49,7 +49,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		outcome := contract.Outcome{
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Agreed: agreed,
 		}
-		if failed := h.runOwed(p, func() error {
+		if failed := h.runOwed(p, deal, func() error {
 			outcome.Result, outcome.Attachments = h.lend(receipt.Body), ofResult.Attachments()
 			if deal != nil {
 				outcome.Deal = deal.Deal()

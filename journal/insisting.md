@@ -43,7 +43,7 @@ Three states still refused both runs: a ledger that had left, one that had never
 | **Save it with its index, and have it end without a place** | Chosen. |
 
 - **A long window that stands still.** The call is sent with a deadline that has passed on any clock. Its destination expires it and keeps nothing, so it needs no place, the indices have no gap, and a deal ends by its usual rules. No peer needs new rules for that.
-- **A ledger that is gone.** The call is withheld and recalled, as those that a settlement finds are. The old fear was a `Rollback` that sends it again for ever, so the handlers of a pair with a gone peer get the error as before. They hold up only that pair.
+- **A ledger that is gone.** The call is withheld and recalled, as those that a settlement finds are. The old fear was a `Rollback` that sends it again for ever, so the handlers of a pair with a gone peer get the error as before, as do those of [a deal that was given up](bugs/retried-deals-spin.md). They hold up only that pair.
 - **A ledger that has never answered.** Every release that can be a peer now reads long calls and deals, so the call is simply sent.
 
 **What it costs.** A call that used to wait for a place, for days if need be, is lost once its window has stood still for 10 s, and its `Rollback` hears `expired`. That includes a window whose ledger is down for that long.

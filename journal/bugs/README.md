@@ -792,6 +792,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retirement-strands-its-own-leg](retirement-strands-its-own-leg.md): A member retired while its own leg was locked.
 - [retiring-member-takes-a-results-document](retiring-member-takes-a-results-document.md): A member retired while its result's document was on its way.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [retried-deals-spin](retried-deals-spin.md): A Rollback that proposed its deal again ran in every block.
 - [return-to-the-old-server-pays-twice](return-to-the-old-server-pays-twice.md): A return to the old server paid twice.
 - [returning-node-opens-later-spans-to-a-removed-node](returning-node-opens-later-spans-to-a-removed-node.md): A node that was away gave a removed node the keys of later spans.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
