@@ -404,8 +404,8 @@ func retrying(t *testing.T, terms registry.Terms) (f *dealing, tries func() int)
 			return nil, nil
 		},
 	}}
-	all := brokertest.New(t, terms,
-		brokertest.Spec{Name: "a", Services: map[string]contract.Contract{"app": {Callback: propose, Rollback: propose}}},
+	proposing := map[string]contract.Contract{"app": {Callback: propose, Rollback: propose}}
+	all := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: proposing},
 		brokertest.Spec{Name: "b", Services: deferring}, brokertest.Spec{Name: "c", Services: deferring})
 	f = &dealing{fixture: &fixture{T: t, a: all[0], b: all[1], c: all[2]}, all: all}
 	return f, func() int { return len(f.a.Outcomes()) - f.reasonsWith("c")[contract.Executed] }
