@@ -449,3 +449,16 @@ func TestR6ALedgersOwnOutageIsNoStandstillOfALongWindow(t *testing.T) {
 	f.rounds(15, f.all...)
 	f.equal(waits(), false)
 }
+
+func TestR6ALongWindowStandsStillThoughEveryBlockIsLate(t *testing.T) {
+	f := insisting(t, smallWindows(), longToB)
+	calls := int(smallWindows().RouteCalls) + 1
+	for range calls {
+		f.callC(0, "")
+	}
+	for range 15 {
+		f.wait(7 * time.Second)
+		f.rounds(1, f.all...)
+	}
+	f.equal(f.reasonsWith("c")[contract.Executed], calls)
+}

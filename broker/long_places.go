@@ -38,8 +38,10 @@ func (b *Block) noteLongMove(places *longPlaces) {
 
 func (b *Block) standsStill(places *longPlaces) bool {
 	patience := max(longStandstill, longStandstillIntervals*b.env.Interval)
-	resumedMs := b.stall().resumedMs + b.stall().lostMs // No place could be freed during the ledger's own outage.
-	return places.taken > 0 && b.nowMs-max(places.movedMs, resumedMs) >= patience.Milliseconds()
+	// No place could be freed during the ledger's own outages, so its time since the move is at least each of these.
+	c := b.stall()
+	sinceMs := max(min(b.nowMs-places.movedMs, c.nowMs-c.resumedMs), c.nowMs-places.movedMs)
+	return places.taken > 0 && sinceMs >= patience.Milliseconds()
 }
 
 // longOwners name the two tallies in which a source's pair has its places.
