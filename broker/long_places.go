@@ -38,7 +38,10 @@ func (b *Block) noteLongMove(places *longPlaces) {
 
 func (b *Block) standsStill(places *longPlaces) bool {
 	patience := max(longStandstill, longStandstillIntervals*b.env.Interval)
-	return places.taken > 0 && b.nowMs-places.movedMs >= patience.Milliseconds()
+	// No place could be freed during the ledger's own outages, so its time since the move is at least each of these.
+	c := b.stall()
+	sinceMs := max(min(b.nowMs-places.movedMs, c.nowMs-c.resumedMs), c.nowMs-places.movedMs)
+	return places.taken > 0 && sinceMs >= patience.Milliseconds()
 }
 
 // longOwners name the two tallies in which a source's pair has its places.
