@@ -109,6 +109,34 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	s.audit(3, s.save(3))
 }
 
+// The runbook's way out where every node has one program: the call keeps the result that it had on the chosen node.
+func TestValidatorsThatSplitGoOnFromTheDataOfOne(t *testing.T) {
+	var differ atomic.Bool
+	s := splitting(t, 2, &differ)
+	s.compareNothing()
+	call := s.submitOddCall()
+	for _, node := range s.all() {
+		s.awaitBlame(node)
+	}
+	s.stop(s.all()...)
+	differ.Store(false)
+	s.twins = true // some sign the block again, with the other result
+	for _, node := range s.all() {
+		s.check(os.Rename(s.watermark(node), s.watermark(node)+".aside"))
+	}
+	s.restore(3, 0, 1, 2) // No node would now come to the result that node 3 has.
+	s.start(s.all()...)
+	client := s.gateway(0)
+	s.until("the call is sent again", func() bool {
+		_, results, err := client.Transact(s.ctx, call)
+		if err == nil && results[0].Code != event.Known {
+			t.Fatalf("the restored ledger has lost the call: %+v", results[0])
+		}
+		return err == nil
+	})
+	s.audit(3, s.save(3))
+}
+
 func TestAValidatorThatIsOutvotedCopiesTheBlockAndKeepsItsSeat(t *testing.T) {
 	s := splitting(t, 3, new(atomic.Bool))
 	for range 2 * comet.MostOutvoted {

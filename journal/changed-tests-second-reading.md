@@ -1,0 +1,33 @@
+# A second reading of changed tests
+
+These tests were changed together with the code that they test. A model that had made none of the changes compared each with its form at 08335d8a, and asked whether it still guards its promise.
+A verdict rests on reading alone, unless its line names a run. [An earlier reading](eased-tests.md) covers other tests.
+
+| Test | Verdict |
+|---|---|
+| `diverged_test.go` | As strict. Its two old tests keep their assertions, and now hide the nodes' results from each other, as 0.7.0 does. Otherwise [no such block is decided](comparing-results.md). |
+| `TestNodeThatExecutesDifferentlyStops` | Rightly replaced, since an outvoted node now copies blocks before it exits. Each block that it shows must be the quorum's, and its error is the same. Only the test's timeout bounds when it exits, so the manual's eight blocks are not asserted. |
+| `TestANodeThatExecutedDifferentlyComesBack` | As strict. Only its way to the node's exit has changed. |
+| `maporder_test.go` | Rightly replaced, since that contract no longer halts its ledger. **But the runbook's restore after a split was left with no test.** See below. |
+| `insist_random_test.go` | Stricter. Its expected failure became the assertion that no handler still waits after 30 rounds without the third ledger. |
+| The watchdog's four tests in `internal/host/handlers` | As strict. Their clock is false, so they now say that the machine is not starved, and their assertions are the same. None of them tested a starved thread before either. |
+| `TestASourceThatHasShrunkNeedsOnlyItsPresentQuorum` | Rightly replaced. It asked a function for a count, and now runs real processes, with three nodes in place of six. A later edit only waits for the newcomer to answer. Run with the fix taken out, it fails. |
+| `TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock` | Rightly replaced. It asked that a word dated a minute ago should count, but such a word may be that old. It now asks that an answer to a challenge counts, and that four other cases do not. The test plays the relay's part itself. |
+| `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed` | As strict. Its 10 s only kept an expected failure short. It now has the usual 90 s, both directions, and a second case with old keys. |
+| `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved` | Stricter. Its short wait had the same purpose, and calls must now pass both ways with no reseal. The case that still needs one has its own expected failure. |
+| `TestAWrongSettingIsNamedBeforeAGatewayStarts` | Its 404 case was [wrong](bugs/routers-404-keeps-a-gateway-down.md). The new test asserts that the gateway serves and that an app is told of the 404. It does not check that the gateway's log names it. |
+| `TestLanesGiveAServiceNoMoreTurnsP5` | As strict. One of its 20 calls goes as a scout, and each service must still have ten. |
+| `TestACallIsRefusedAtItsTimeoutWhereverItStandsR8` | As strict. Its pair's scout is out first, and its assertion is the same. |
+| `TestAResendOfASavedCallReachesItsLedgerInAnOutageR7` | Stricter. Its expected failure is an assertion, and the resend cannot pass as a scout. |
+| `TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6` | Stricter. It has two more cases, under rules 7, which wait for the hand-over. |
+| `TestACallWhosePassIsLostIsNotOfferedAfterALaterOneP13` | As strict. It waits for 25 blocks where it waited for an offer that must no longer come. Run with that wait under rules 7, it failed 3 times of 3. On a slow machine it could pass without reaching the case. |
+| `TestANodeAsksNoSourceAboutBlocksThatAreAttested` | As strict. Its nodes keep a slow relay's stream, which only its set-up uses. |
+
+## The restore after a split
+
+A block on which validators split can still be decided, and the runbook's way out is then a restore from one node's data. `TestValidatorsThatSplitGoOnFromTheDataOfOne` now tests that in the engine.
+Four validators split evenly, and all take the data of one whose result the corrected contract would not give. The call must still be known, and the ledger must go on.
+It passed 36 runs, 24 of them eight at a time on four cores. Without its restore it did not end in 100 s.
+
+**It covers less than the old test did.** That one ran `ferry restore` itself on such data, and read the blame from `ferry doctor`, the log and `/readyz`. Those steps were not brought back, because real processes cannot be told to hide their results.
+They would need a proposer that runs 0.7.0.
