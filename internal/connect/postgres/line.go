@@ -196,36 +196,46 @@ func (l *line) run(ctx context.Context) {
 			growth = slowGrowth
 			l.fail(ctx, l.sending, err)
 		}
+		if recalls.cutShort.Load() {
+			growth = 0 // A key may be withdrawn, and its outcome must not wait for the rows before it.
+		}
 		if isIncoming(l.name) || strings.HasSuffix(l.name, " cancels") {
 			growth = 0 // Completions and cancels have no order, so none waits for one that fails.
 		}
 	}
 }
 
-// chain sends rows until one fails. With a growth it begins with a single row, since the next may well end it too.
+// chain sends rows until one fails. With a growth it begins with a single row, since the next may well end it too. It
+// reads on once that is stuck, since a later row may be cancelled.
 func (l *line) chain(ctx context.Context, growth int) error {
 	sender := l.ledger.NewSender()
 	defer sender.Stop()
 	defer context.AfterFunc(ctx, sender.Stop)()
-	for most := 1; growth > 0 && most < pageRows; most *= growth {
-		page, err := l.next(ctx, sender, most)
-		if err == nil {
-			err = l.land(ctx, page)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	pages := make(chan []flight, maxPages)
+	pages, landed := make(chan []flight, maxPages), make(chan struct{}, 1)
 	group, sending := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		most := pageRows
+		if growth > 0 {
+			most = 1
+		}
 		for {
-			page, err := l.next(sending, sender, pageRows)
+			page, err := l.next(sending, sender, most)
 			if err != nil {
 				return err
 			}
 			select {
 			case pages <- page:
+			case <-sending.Done():
+				return nil
+			}
+			if most == pageRows {
+				continue
+			}
+			select {
+			case <-landed:
+				most = min(most*growth, pageRows)
+			case <-time.After(reportAfter):
+				most = pageRows
 			case <-sending.Done():
 				return nil
 			}
@@ -244,6 +254,7 @@ func (l *line) chain(ctx context.Context, growth int) error {
 				if err := l.land(sending, page); err != nil {
 					return err
 				}
+				raise(landed)
 			case <-sending.Done():
 				return sending.Err()
 			}

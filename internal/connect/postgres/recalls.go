@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,8 @@ type recalls struct {
 	// early has the other cancels since the last read began, whose rows that read may yet bring.
 	early map[string]bool
 	came  chan struct{}
+	// cutShort says that a withdrawal has begun, and has not got as far as its row's outcome.
+	cutShort atomic.Bool
 }
 
 func newRecalls() *recalls {
@@ -158,7 +161,12 @@ func (l *line) followRecalls(ctx context.Context, r *recalls) error {
 
 // withdraw bars the keys of the rows that are cancelled, and makes calls again of those whose keys are used. The others
 // get their outcomes at once, ahead of any earlier rows that wait, since a replay puts them at their withdrawals.
-func (l *line) withdraw(ctx context.Context, rows []row) error {
+func (l *line) withdraw(ctx context.Context, rows []row) (err error) {
+	defer func() {
+		if err != nil {
+			l.recalls.Load().cutShort.Store(true)
+		}
+	}()
 	var asking errgroup.Group
 	for i, r := range rows {
 		if r.Verb != "withdraw" {

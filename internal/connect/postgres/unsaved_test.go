@@ -69,6 +69,22 @@ func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
 	b.becomes(lastOutcome, "not_saved cancelled")
 }
 
+// The first write of the outcome fails, which ends the chain. The next must not stop at the row that waits.
+func TestAWithdrawnRowHasItsOutcomeThoughItsChainEndsFirst(t *testing.T) {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
+	b.Stop("east.node0")
+	b.connect()
+	b.exec(insert("first"))
+	b.becomes(unended, "0")
+	b.exec(`CREATE SEQUENCE tries; CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF nextval('tries') = 1 THEN RAISE 'not yet'; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER fail AFTER UPDATE OF reason ON ferry.calls FOR EACH ROW EXECUTE FUNCTION fail();
+		INSERT INTO ferry.calls (key, destination, long) VALUES ('k1', 'east/bank', true), ('k500', 'east/bank', true);
+		` + cancelLast)
+	b.becomes(lastOutcome, "not_saved cancelled")
+}
+
 func TestARowThatIsCancelledInAGatewaysLineIsNeverSaved(t *testing.T) {
 	b := withALine(t)
 	b.exec(manyRows)
