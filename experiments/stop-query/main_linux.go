@@ -18,16 +18,16 @@ import (
 )
 
 var (
-	sink   []byte
+	sink   []byte //nolint:unused // It keeps the allocations on the heap.
 	shared sync.Map
 )
 
 var runaways = map[string]func(){
 	"spin": func() {
-		for i := 1; i > 0; i++ {
+		for i := 1; i > 0; i++ { //nolint:revive // It is meant to spin.
 		}
 	},
-	"recurse": func() { recurse(0) },
+	"recurse": func() { fmt.Println(recurse(0)) },
 	"allocate": func() {
 		for {
 			sink = make([]byte, 64)
