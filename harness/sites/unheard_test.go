@@ -246,6 +246,37 @@ func TestADoubtOutlastsRestartsAndRotations(t *testing.T) {
 	}
 }
 
+// B1: bank has only its cursor, as after a restore, and port has made other segments of those numbers by its return.
+func TestARestoredPeerStaysUnheardThoughTheLedgerHasMadeAsManySegments(t *testing.T) {
+	w, _ := loseAPayment(t)
+	w.Stop("bank.node0")
+	data := w.Layout.NodeData("bank.node0")
+	w.Must(os.Remove(filepath.Join(data, "sightings.json")))
+	w.Must(os.RemoveAll(filepath.Join(data, "handovers")))
+	w.Start("mint.node0")
+	w.startPort()
+	for range 3 { // Each makes a segment for every peer.
+		w.Succeeds("admin rotate port")
+	}
+	w.kill(w.portProcesses())
+	for _, node := range portNodes {
+		w.Must(os.Truncate(w.Layout.Log(node), 0))
+	}
+	w.startPort()
+	w.Succeeds("call port/echo mint/echo --detach --key restarted")
+	w.Start("bank.node0")
+	const heard = "every peer has now"
+	for _, node := range portNodes {
+		w.Until(node+" has bank's answer", func() bool {
+			return w.hasLogged("has taken a segment that this node lacks", node) || w.hasLogged(heard, portNodes...)
+		})
+	}
+	w.Eventually("call port/echo bank/echo --key another --detach --wait 1s", stillUnheard)
+	if w.hasLogged(heard, portNodes...) {
+		t.Error("a node has dropped its doubt")
+	}
+}
+
 // B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.
 func TestASnapshotWithItsBucketDeniesNoCallAndReusesNoIndex(t *testing.T) {
 	w, _ := loseAPayment(t)

@@ -777,6 +777,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
 - [restored-ledger-ignores-its-archive](restored-ledger-ignores-its-archive.md): After a restore, a start no longer saw the archive's later blocks.
 - [restored-peer-ends-a-doubt](restored-peer-ends-a-doubt.md): a restored peer's word that it had taken more passed for a denial
+- [restored-peer-vouches-for-other-segments](restored-peer-vouches-for-other-segments.md): A restored peer passed for heard once the ledger had made as many other segments.
 - [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [restored-webhook-service-oversells-by-a-held-vote](restored-webhook-service-oversells-by-a-held-vote.md): A restored webhook service sold its stock twice.

@@ -6,6 +6,6 @@ A search that had gone on dropped every such word, since the ledger may have mad
 
 The cost: a peer that takes a segment during a doubt, and then loses its attestations, stays unheard until a restart or `ferry proceed`. Safety comes first.
 
-Not tried: the word is compared by segment number. If the ledger makes as many other segments for that peer while in doubt, a node that restarts then would see no objection.
+The word was compared by segment number, which [was not enough](restored-peer-vouches-for-other-segments.md).
 
 **Test.** `TestAPeersBareWordThatItHasTakenMoreKeepsItInDoubt`.

@@ -53,6 +53,7 @@ func (n *node) runSearch(ctx context.Context, tip hindsight.Tip) {
 		tip.CheckWitness = func(ctx context.Context, source string, untrusted [][]byte) error {
 			return n.checkWitness(ctx, tip, source, untrusted)
 		}
+		tip.CheckTaken = n.checkTaken
 	}
 	n.workers.Go(func() {
 		err := n.disk.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {

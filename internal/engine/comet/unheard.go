@@ -8,7 +8,9 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // doubt has the peers that a cold start has not waited for, and that may have seen calls which the ledger has lost.
@@ -25,6 +27,8 @@ type doubt struct {
 	lacked, named []string
 	// spared has those that the node lacks no more, since over a third of the validators have heard them.
 	spared map[string]bool
+	// logged has those of which the log says that they have taken a lost segment.
+	logged []string
 	// sinceMs is when it first lacked any, which is after every lost block. latestMs is the last that any node gives.
 	sinceMs, latestMs int64
 }
@@ -69,6 +73,32 @@ func (n *node) lessenDoubt(ctx context.Context, unheard []string) {
 		n.doubt.fewer = &unheard
 		return nil
 	})
+}
+
+// checkTaken is a hindsight.Tip's.
+func (n *node) checkTaken(ctx context.Context, peer string, taken route.Cursor) error {
+	checked := make(chan error, 1)
+	n.post(ctx, func() error {
+		state := n.disk.store.Tip()
+		defer state.Release()
+		var err error
+		if state.Height() > 0 { // Empty data has made no segment, as the question says.
+			err = hindsight.CheckTaken(n.chain.executor.broker.View(state), peer, taken)
+		}
+		if err != nil && !slices.Contains(n.doubt.logged, peer) {
+			n.doubt.logged = append(n.doubt.logged, peer)
+			n.cfg.Logger.Warn("a peer has taken a segment that this node lacks, so it counts as unheard",
+				"peer", peer, "segment", taken.Segment)
+		}
+		checked <- err
+		return nil
+	})
+	select {
+	case err := <-checked:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // shareDoubt takes the peers that the node has not heard itself.

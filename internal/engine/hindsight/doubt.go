@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -58,6 +60,22 @@ func (s *Search) doubted() (_ Tip, isInDoubt bool) {
 	defer s.mu.Unlock()
 	root, err := route.DecodeTrustRoot(s.memory.DoubtedRoot)
 	return Tip{Height: s.memory.DoubtedAfter, Root: root}, s.memory.InDoubt && err == nil
+}
+
+// CheckTaken fails if a peer has taken a segment that a state has not made. A restored peer has no attestations, and
+// the ledger may have made other segments of those numbers since, so only the link tells. A zero link is not compared.
+func CheckTaken(state *broker.View, peer string, taken route.Cursor) error {
+	head, made, known := state.Outgoing(peer)
+	if !known || state.Gone(peer) || taken.Segment < made.Segment {
+		return nil
+	}
+	if unacked, isKept := state.Segment(peer, taken.Segment); isKept {
+		made = unacked.Head
+	}
+	if taken.Segment > head.Segment || taken.Link != (route.Hash{}) && taken != made {
+		return fmt.Errorf("%w, number %d", sighting.ErrLostSegment, taken.Segment)
+	}
+	return nil
 }
 
 // CheckWitness fails if a member shows a search another block of this generation than the node's own. The ledger may

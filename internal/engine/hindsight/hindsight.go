@@ -47,6 +47,8 @@ type Tip struct {
 	Running bool
 	// CheckWitness, if set, fails if what a member shows must keep it unheard. Any goroutine may call it.
 	CheckWitness func(ctx context.Context, source string, untrusted [][]byte) error
+	// CheckTaken, if set, is the function of that name for the node's present state. Any goroutine may call it.
+	CheckTaken func(ctx context.Context, peer string, taken route.Cursor) error
 	// IsAwaited, if set, reports whether a call waits for a peer's answer. Any goroutine may call it.
 	IsAwaited func(peer string) bool
 	watermark.Start

@@ -134,7 +134,8 @@ func (p *poll) request(source Source) {
 	defer cancel()
 	began := time.Now()
 	untrusted, err := source.Ask(ctx, p.tip)
-	took, hasAnswered := time.Since(began), err == nil || errors.Is(err, sighting.ErrOldData)
+	took := time.Since(began)
+	hasAnswered := err == nil || errors.Is(err, sighting.ErrOldData) || errors.Is(err, sighting.ErrLostSegment)
 	if hasAnswered && source.Of.Role == Member && p.tip.CheckWitness != nil {
 		err = cmp.Or(p.tip.CheckWitness(ctx, source.Name, untrusted), err)
 	}

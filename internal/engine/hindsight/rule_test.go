@@ -3,6 +3,7 @@ package hindsight
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -197,6 +198,20 @@ func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.
 }
 
 // B1: a peer that was restored has its cursor, and no attestation of the block that it took.
+// B1: the ledger leaves its new blocks with a restored peer too.
+func TestABlockSinceTheStartDoesNotExplainALostSegment(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.CheckFence, n.tip.Running = func(context.Context, uint64) error { return nil }, true
+		customs := of("customs", 1, Source{Name: "customs", Ask: func(context.Context, Tip) ([][]byte, error) {
+			return [][]byte{n.block(9, ago(0))}, errors.Join(sighting.ErrOldData, sighting.ErrLostSegment)
+		}})
+		found, _ := n.start(append(cast("archive+"), customs)...)
+		if !slices.Equal(found.Doubted, []string{"customs"}) {
+			n.t.Errorf("the node doubts %q", found.Doubted)
+		}
+	})
+}
+
 func TestAPeersBareWordThatItHasTakenMoreKeepsItInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
 		shown   []int

@@ -185,7 +185,8 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			isInDoubt := doubts || p.doubting
 			if settled && errors.Is(r.err, ErrDismissed) {
 				return fmt.Errorf("%s: %w", r.source, r.err)
-			} else if settled && errors.Is(r.err, sighting.ErrOldData) && (!isInDoubt || !s.isBare(tip, r)) {
+			} else if settled && errors.Is(r.err, sighting.ErrOldData) &&
+				(!isInDoubt || !errors.Is(r.err, sighting.ErrLostSegment) && !s.isBare(tip, r)) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
 			p.take(r, proofs)

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // answerBytes holds the attestations of an answer, or the records of some thousands of members.
@@ -26,10 +27,15 @@ const answerBytes = 4 * mostAttestations * limit.AttestationBytes
 // ErrOldData is a witness's word, with no attestation, that the caller's data is old.
 var ErrOldData = errors.New("it says that this data is old")
 
+// ErrLostSegment is a witness's word that it has taken a segment which the caller's ledger has not made, even by now.
+var ErrLostSegment = errors.New("it has taken a segment that this ledger has lost")
+
 // Question says how far a ledger's data goes: to a block, and on its route to the ledger that is asked, to a segment.
 type Question struct {
 	Ledger       string
 	Height, Head uint64
+	// CheckTaken, if set, judges the last segment that the other ledger has taken. Its link is zero if that is unknown.
+	CheckTaken func(route.Cursor) error
 	// Gone says that the ledger is not to run again. A member that has settled with it takes nothing more from it.
 	Gone bool
 	// Record is that of the ledger's member, or nil. The one that is asked may know the ledger by earlier nodes.
@@ -65,14 +71,20 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 			return untrusted, cmp.Or(failure, err)
 		}
 	}
-	switch {
+	switch lost := q.checkTaken(seen); {
 	case seen.GetFounding() && q.Height == 0:
 		return untrusted, nil // Two founders have no state to go by.
 	case seen.GetTaken() > q.Head:
-		return untrusted, fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
+		err = fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
 			ErrOldData, seen.GetTaken(), q.Head)
+		if lost != nil {
+			err = fmt.Errorf("%w; %w", err, lost)
+		}
+		return untrusted, err
 	case seen.GetSettled() && !q.Gone:
 		return untrusted, errors.New("it has settled with this ledger as gone for good, so this one must not run again")
+	case lost != nil:
+		return untrusted, lost
 	case seen.GetUnsure() && !seen.GetSettled():
 		return untrusted, errors.New("it lacks blocks of its own ledger, or cannot read its gate")
 	case !stranger && (err != nil || q.Members == nil):
@@ -91,6 +103,15 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 		record, err := member.Decode(raw)
 		return err == nil && slices.Contains(members.GetGone(), record.Name)
 	}))
+}
+
+func (q Question) checkTaken(seen *sightingv1.AttestationsResponse) error {
+	if q.CheckTaken == nil || seen.GetTaken() == 0 {
+		return nil
+	}
+	taken := route.Cursor{Segment: seen.GetTaken()}
+	copy(taken.Link[:], seen.GetTakenLink())
+	return q.CheckTaken(taken)
 }
 
 // Proceed has a node wait no longer for some members. The key is its own.

@@ -118,7 +118,7 @@ func (s service) routeFrom(peer string, isWitness bool) *sightingv1.Attestations
 	behind := s.behind.Load()
 	incoming, err := s.config.Incoming(peer)
 	if err == nil {
-		response.Taken = incoming[0].Cursor.Segment
+		response.Taken, response.TakenLink = incoming[0].Cursor.Segment, incoming[0].Cursor.Link[:]
 	}
 	behind = behind || s.behind.Load()
 	if settlement := s.settlementWith(peer); settlement != nil {

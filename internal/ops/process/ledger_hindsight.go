@@ -113,7 +113,9 @@ func (w witnesses) nodesOf(
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
 			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name], Gone: w.gone}
-			q.Record = w.ownRecord()
+			if q.Record = w.ownRecord(); tip.CheckTaken != nil && id == "" {
+				q.CheckTaken = func(taken route.Cursor) error { return tip.CheckTaken(ctx, other.Name, taken) }
+			}
 			if tip.IsCold() && id == "" {
 				q.Held, q.Members = held(), func(untrusted [][]byte) error {
 					w.Latest.heard.Take(network, untrusted)

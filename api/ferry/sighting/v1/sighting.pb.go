@@ -102,7 +102,9 @@ type AttestationsResponse struct {
 	// Its ledger has settled with that one as gone for good. It then also says that it is unsure.
 	Settled bool `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	// With `settled`: this node's signature that its ledger has applied the change which is first in `attestations`.
-	Applied       []byte `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied []byte `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The link of segment `taken`, which covers every earlier one. A node of 0.7.0 gives none.
+	TakenLink     []byte `protobuf:"bytes,7,opt,name=taken_link,json=takenLink,proto3" json:"taken_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *AttestationsResponse) GetSettled() bool {
 func (x *AttestationsResponse) GetApplied() []byte {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *AttestationsResponse) GetTakenLink() []byte {
+	if x != nil {
+		return x.TakenLink
 	}
 	return nil
 }
@@ -981,14 +990,16 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\x13AttestationsRequest\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"\xb8\x01\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\xd7\x01\n" +
 	"\x14AttestationsResponse\x12\"\n" +
 	"\fattestations\x18\x01 \x03(\fR\fattestations\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x1a\n" +
 	"\bfounding\x18\x04 \x01(\bR\bfounding\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x12\x18\n" +
-	"\aapplied\x18\x06 \x01(\fR\aapplied\"f\n" +
+	"\aapplied\x18\x06 \x01(\fR\aapplied\x12\x1d\n" +
+	"\n" +
+	"taken_link\x18\a \x01(\fR\ttakenLink\"f\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\x12 \n" +
