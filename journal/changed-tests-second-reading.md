@@ -31,3 +31,18 @@ It passed 36 runs, 24 of them eight at a time on four cores. Without its restore
 
 **It covers less than the old test did.** That one ran `ferry restore` itself on such data, and read the blame from `ferry doctor`, the log and `/readyz`. Those steps were not brought back, because real processes cannot be told to hide their results.
 They would need a proposer that runs 0.7.0.
+
+## A later reading
+
+Another model, which had written none of these, read the tests that changed after that.
+
+| Test | Verdict |
+|---|---|
+| `TestR17NoNodeLiftsItsLedgerOverALockedBlock` | Rightly replaced. It asserted the refusal that H11 complains of. Its successors lift a block that is only locked or that one node has run, and still refuse one that over a third have run. |
+| `TestValidatorsThatSplitGoOnFromTheDataOfOne` | Sound. It fails if the restored ledger takes the call as new, and audits the history afterwards. Its limits are above. |
+| The tests of seams in `catchup` | As strict. They now enter below `Level`, which refuses their false history, and a new test asserts that refusal. |
+| `TestARowThatNoCodeMakesAgainHoldsUpNoCall` | **Reversed.** It asserted that calls go on beside such a row, which let them spend twice. Its successor asserts the hold, its problem, and the right outcome once the operator has acted. So this is a cost in availability. |
+| `TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22` | Stricter. Its expected failure is an assertion, for a call too. |
+| `open_test.go` in `documents` | Stricter. One test has a second case, and the old expected failure of the other is an assertion. |
+| `TestADirectoryThatHangsTakesABoundedNumberOfThreads` | As strict. Its 500 ms are now the store's own limit, and not the caller's. The bound on threads is the same. |
+| `--omit-documents` in `tops3/old-survivor-…` | A fair mend of a set-up, since the changelog has that step and the assertion is the same. The survivor's app is then told of no document. |

@@ -1075,3 +1075,4 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [wrong-clock-reserves-a-call-twice](wrong-clock-reserves-a-call-twice.md): After a clock's jump, PostgreSQL released a sound call and reserved it again.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
 - [young-ledger-starts-again-from-nothing](young-ledger-starts-again-from-nothing.md): A young ledger started again from nothing.
+- [late-failure-of-a-store-is-forgotten](late-failure-of-a-store-is-forgotten.md): Clients stayed with a gateway whose bucket of documents failed.

@@ -82,7 +82,7 @@ func (l *fakeLedger) erase(id document.ID) {
 type hooked struct {
 	blob.Place
 	before  func(verb, name string) error
-	reading func(name string)
+	reading func(name string) error
 	behind  time.Duration
 }
 
@@ -95,7 +95,9 @@ func (h *hooked) Put(ctx context.Context, name string, content []byte) error {
 
 func (h *hooked) Get(ctx context.Context, name string, buffer []byte) ([]byte, error) {
 	if h.reading != nil {
-		h.reading(name)
+		if err := h.reading(name); err != nil {
+			return nil, err
+		}
 	}
 	return h.Place.Get(ctx, name, buffer)
 }

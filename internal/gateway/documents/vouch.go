@@ -28,7 +28,7 @@ const (
 	sharedWait, loneWait = 250 * time.Millisecond, 5 * time.Second
 	// maxLookups bounds those that are open, and lookupsAtOnce those that are asking the store.
 	maxLookups, lookupsAtOnce = 1 << 14, 128
-	// lateAnswerLasts is how long the answer of a look-up that a call could not wait for is kept for the next attempt.
+	// lateAnswerLasts is how long an answer or a failure that a call could not wait for is kept for the next attempt.
 	lateAnswerLasts = 5 * time.Second
 	// soundFor is how long a part is taken not to decay after it was written, or read for a look-up.
 	soundFor = 10 * time.Minute
@@ -88,7 +88,7 @@ func (k *Keeper) lookUp(name copyName) *lookup {
 			l.reading.Store(true)
 			yield()
 		})
-		if yield(); l.err == nil && time.Since(l.began) > sharedWait {
+		if yield(); time.Since(l.began) > sharedWait {
 			time.AfterFunc(lateAnswerLasts, forget)
 		} else {
 			forget()

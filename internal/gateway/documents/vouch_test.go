@@ -18,12 +18,13 @@ func TestA2AnOldDocumentIsReadOnceForManyCallsWhichWaitForThat(t *testing.T) {
 	fresh := r.upload()
 	var reads atomic.Int64
 	begun, release := make(chan struct{}, 8), make(chan struct{})
-	r.place.reading = func(name string) {
+	r.place.reading = func(name string) error {
 		if name == old.partName(0) || name == fresh.partName(0) {
 			reads.Add(1)
 			begun <- struct{}{}
 			<-release
 		}
+		return nil
 	}
 	l := r.lookUp(old.copyName)
 	select {
@@ -41,5 +42,29 @@ func TestA2AnOldDocumentIsReadOnceForManyCallsWhichWaitForThat(t *testing.T) {
 		if size, err := r.shelf.soundSize(t.Context(), u.copyName, func() {}); size != u.Size || reads.Load() != 1 {
 			t.Errorf("after %d reads, the size is %d: %v", reads.Load(), size, err)
 		}
+	}
+}
+
+func TestF11AFailureThatACallCouldNotWaitForIsToldToItsNextAttempt(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	u, refused, release := r.upload(), errors.New("the bucket answers 503"), make(chan struct{})
+	r.place.reading = func(string) error {
+		<-release
+		return refused
+	}
+	first := r.lookUp(u.copyName)
+	if _, err := first.await(t.Context(), sharedWait); !errors.Is(err, errSlowStore) {
+		t.Fatalf("the first attempt gets %v", err)
+	}
+	close(release)
+	<-first.done
+	ended := time.Now()
+	r.place.reading = func(string) error {
+		<-t.Context().Done()
+		return refused
+	}
+	_, err := r.lookUp(u.copyName).await(t.Context(), sharedWait)
+	if !errors.Is(err, refused) && time.Since(ended) < lateAnswerLasts/2 {
+		t.Errorf("the next attempt gets %v", err)
 	}
 }
