@@ -104,6 +104,40 @@ func TestR24ARoundThatAWrongClockEndedStallsNoLaterCall(t *testing.T) {
 	f.reasons(contract.Expired, contract.Executed, contract.Executed)
 }
 
+// The first copy may have reserved for call 4, so the second must not be offered call 3 (P13).
+func TestR24ACallThatAWrongClockHidIsNotOfferedAfterALaterOne(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	offered := func() (indices []uint64) {
+		for _, vote := range f.yeses(f.shiftOn(0), 0, 0) {
+			indices = append(indices, vote.Index)
+		}
+		return indices
+	}
+	right := f.b.Env.Time
+	f.b.Env.Clock = right.Add(8 * time.Hour)
+	f.b.Do(crewOp(txn.Join, 1))
+	for _, timeout := range []time.Duration{time.Minute, 24 * time.Hour, time.Minute, 24 * time.Hour} {
+		f.a.Do(f.jobs(0, 1, timeout)...)
+	}
+	f.b.Receive(f.a)
+	f.equal(offered(), []uint64{2, 4})
+
+	f.b.Env.Clock = right
+	f.b.Step()
+	f.codes(f.b.Do(f.yeses(f.shiftOn(0), 0, 0)[0]), event.Done)
+	f.b.Do(crewOp(txn.Leave, 1), crewOp(txn.Join, 2))
+	f.equal(offered(), []uint64{4})
+	f.b.Do(f.yeses(f.shiftOn(0), 0, 0)...)
+
+	f.a.Do(f.jobs(0, 2, time.Minute)...)
+	f.b.Receive(f.a)
+	f.equal(offered(), []uint64{5, 6})
+	f.b.Do(f.yeses(f.shiftOn(0), 0, 0)...)
+	f.a.Receive(f.b)
+	f.reasons(contract.Expired, contract.Executed, contract.Stalled, contract.Executed, contract.Executed,
+		contract.Executed)
+}
+
 func TestR24BlockTimeRisesUntilTheClockCatchesUp(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	leaveAhead(f.b)

@@ -155,7 +155,7 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 	switch {
 	case m.doom != contract.Executed:
 		return ruling{reason: m.doom}
-	case call.DeadlineMs < p.cutoffMs && b.cutoffIsAhead(p):
+	case call.DeadlineMs < p.cutoffMs && b.cutoffIsAhead(p) && !b.mayBeOvertaken(p, call):
 		// The round passed this call over, so its votes did not count on it.
 		p.round, p.voting = p.round+1, voting{cutoffMs: b.clockMs, tries: p.tries}
 		b.touch(p)
@@ -187,6 +187,12 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 // cutoffIsAhead reports whether the clock has fallen since it set a pair's cutoff (R24).
 func (b *Block) cutoffIsAhead(p *pair) bool {
 	return b.clockMs < b.nowMs && p.cutoffMs > b.clockMs+p.marginMs
+}
+
+// mayBeOvertaken reports whether a later call has been in the inbox between blocks, and so may have been offered. A
+// copy's reservation for that one outlasts the round, so a hidden call must then stay hidden (W4).
+func (b *Block) mayBeOvertaken(p *pair, call *route.Message) bool {
+	return b.settings.gatewaysTimeCalls() && call.Index < p.received-uint64(p.arrived)
 }
 
 // noteVerdict ends the pair's round if the worker may have built later votes on a call that did not run (W3, W4).

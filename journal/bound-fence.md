@@ -46,7 +46,7 @@ Another showed [a loss](bugs/liar-and-laggard-end-a-moved-history.md), which is 
 |---|---|
 | Validators that no stop reaches, after a reseat or a settlement | Off loopback that takes a bucket which the recovery cannot reach and the old validators can, and the operator's false word. They then see what they would in a partition, and must go on, so no fix exists. |
 | A ledger that is put back with its memory, from a backup, or resumed | The taken names in the bucket stop it. With no bucket, [gates](gates.md) shows that no fix exists. |
-| A bare mount point | Off loopback no CometBFT ledger has a directory. For the others a node could note the folder that it has seen there, which was not tried. |
+| A bare mount point | Off loopback no CometBFT ledger has a directory. For the others a node [notes the folder](bugs/bare-mount-point-spoils-the-archive.md#at-a-start) that it has seen there. |
 | A member that only a peer has approved | A fenced start waits for no such member. |
 | A simulated ledger has one disk | It is the default only on loopback, where one machine has every copy, so none could outlive that. With `--hosts` the default is CometBFT with a bucket. |
 

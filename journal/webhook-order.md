@@ -67,8 +67,7 @@ So one overloaded pair does about 8% less, and a pair whose calls do not expire 
 
 ## What is left
 
-Rules 7 keep the bug, and so does a gateway of 0.7.0, so the service's rule stays. Read, and not tried: the ledger itself hides the calls that have expired when a round ends, and shows them again if its clock is then put back (R24).
-If the pair also changes copies just then, one of those can come late.
+Rules 7 keep the bug, and so does a gateway of 0.7.0, so the service's rule stays. A clock that was put back had [the same effect](bugs/wrong-clock-offers-a-call-after-a-later-one.md), which rules 8 end too.
 
 ## The lost pass's test had a race
 

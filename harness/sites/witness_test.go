@@ -39,6 +39,27 @@ func TestAColdStartHeedsTheArchive(t *testing.T) {
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
 }
 
+// Promise 1: the machines boot before the archive is mounted.
+func TestNodesThatStartBesideABareMountPointWriteNothingThere(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	for _, node := range portNodes {
+		w.Until(node+" has noted its archive", func() bool {
+			w.Try("call", "port/echo", "bank/echo", "--wait", "1s")
+			return netfile.Has(filepath.Join(w.Layout.NodeState(node), "archive-seen.json"))
+		})
+	}
+	w.kill(w.portProcesses())
+	w.Must(errors.Join(os.Rename(archive, archive+".away"), os.Mkdir(archive, 0o700)))
+	w.startPort()
+	w.Until("the nodes refuse the directory, or write there", func() bool {
+		w.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "1s")
+		return w.hasLogged("mount the archive again", portNodes...) || len(objects(archive, "*")) > 0
+	})
+	w.Must(errors.Join(os.Remove(archive), os.Rename(archive+".away", archive))) // Only an empty one can be removed.
+	w.Succeeds("call port/echo bank/echo --key mounted", "executed")
+}
+
 // Promise 1: a ledger that comes back from its archive is still its peer's witness.
 func TestTheArchiveHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	t.Parallel()

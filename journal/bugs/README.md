@@ -937,6 +937,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-machine-misjudges-handlers](starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
+- [state-is-replaced-before-anything-can-tell](state-is-replaced-before-anything-can-tell.md): A state was replaced before anything could tell whose history it was.
 - [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
 - [store-outage-stalls-slow-votes](store-outage-stalls-slow-votes.md): While the store was down, a worker's slow votes on other pairs all stalled.
 - [store-was-probed-only-once](store-was-probed-only-once.md): A store that stopped heeding conditions was never probed again.
@@ -1072,6 +1073,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [workers-streams-multiply-waiting-pairs](workers-streams-multiply-waiting-pairs.md): A token's streams of offers multiplied its service's waiting pairs.
 - [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
 - [wrong-clock-erases-kept-documents](wrong-clock-erases-kept-documents.md): A wrong clock erased documents, forgot keys and fired timers.
+- [wrong-clock-offers-a-call-after-a-later-one](wrong-clock-offers-a-call-after-a-later-one.md): A clock that was put back had a call offered after a later one.
 - [wrong-clock-reserves-a-call-twice](wrong-clock-reserves-a-call-twice.md): After a clock's jump, PostgreSQL released a sound call and reserved it again.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
 - [young-ledger-starts-again-from-nothing](young-ledger-starts-again-from-nothing.md): A young ledger started again from nothing.

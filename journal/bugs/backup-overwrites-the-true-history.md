@@ -8,6 +8,6 @@ A tester, a model, let a ledger run on from a snapshot until its logs were trimm
 
 **Cost.** One request before a copy, and a few listings for each backup. Three tests of seams now begin from a copy that skips the check.
 
-**Left.** If no node and no archive that can be read has that block, the state is still replaced before anything can tell. So is a node's, if only the archive has it.
+If no peer had that block, the state was [still replaced](state-is-replaced-before-anything-can-tell.md).
 
 **Tests.** `TestNoStateIsCopiedOverAnotherHistory` and `TestARepeatedBackupKeepsItsHistoryIfTheArchiveHasAnother`.

@@ -11,5 +11,16 @@ An archive that is emptied in place, or mounted again, works as before.
 
 `TestABareMountPointIsAnArchiveThatIsDown` fails without the fix.
 
-**Still open:** a node that starts beside the bare mount point takes it for a new archive. A fix needs a stored note, which must agree with moves, restores and new disks. That has not been tried.
-`TestANodeThatStartsBesideABareMountPointLeavesNoCopyThere` shows it.
+## At a start
+
+A node that started beside the bare mount point still took it for a new archive, as after a boot whose mount comes late. It now keeps what it remembers in a file beside its watermark, with the archive's path. A move to another path therefore begins afresh, and commands, which may be given any copy, do not read it.
+
+**Cost:** one synced write whenever the directory's inode changes. An operator who replaces a lost archive by a new directory must make the folder even if the nodes were stopped.
+
+`TestANodeThatStartsBesideABareMountPointLeavesNoCopyThere` and `TestNodesThatStartBesideABareMountPointWriteNothingThere` fail without it.
+
+## What is left
+
+A node with no such file cannot tell. Take a ledger's only node on a new machine, with its data copied there. In one run its operator has given it an empty directory, since the archive is lost. In the other the archive is not mounted. Its files, that directory and every member's answer are the same, and a mark in the archive is out of reach in both.
+So it must write in both or in neither. Neither would have every founder and every move need a step that 0.7.0's manual lacks. A node with siblings could ask them whether they see the folder, which was not built: one such node is a fault that the others' copies make up for.
+`TestANewNodeThatStartsBesideABareMountPointLeavesNoCopyThere` shows it.

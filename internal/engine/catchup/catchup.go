@@ -13,6 +13,7 @@
 //     f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
 //   - After a recovery, only a chain that passes through the generation's base and first block is taken.
+//   - A state is replaced only once the peers show that they have gone on from it.
 //   - After a copy of the state, the history is not whole until the peers bear out the node's earlier blocks.
 //   - Only the ledger's own nodes may copy it, and nothing runs while none of them is catching up.
 //

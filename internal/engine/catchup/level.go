@@ -17,6 +17,8 @@ import (
 // errFewCopies means that the state could be taken only on the word of peers that may all be faulty.
 var errFewCopies = errors.New("too few nodes have later blocks than this one to vouch for their state")
 
+var errParted = errors.New("the peers have another history")
+
 // Level brings the store to at least a height, and as near the peers' tip as it can. It tries until it has,
 // or the context ends. Meanwhile nothing else may write to the store, and no block may be sealed.
 //
@@ -33,7 +35,7 @@ func (n *Node) Level(ctx context.Context, atLeast uint64) error {
 	parted := false
 	err := n.persist(ctx, "catch up", func(s *session) error {
 		err := s.level(ctx, atLeast)
-		if parted = err != nil && s.hasAnotherHistory(ctx); parted {
+		if parted = errors.Is(err, errParted) || err != nil && s.hasAnotherHistory(ctx); parted {
 			return nil // No other attempt would end otherwise.
 		}
 		return err
@@ -56,6 +58,20 @@ func (s *session) hasAnotherHistory(ctx context.Context) bool {
 	}
 	next, err := s.agreedBlock(ctx, height+1)
 	return err == nil && !s.ownLeadsTo(next)
+}
+
+// checkReplaceable fails unless the peers' history has this node's last block. Otherwise a copy could replace the only
+// state of the true history.
+func (s *session) checkReplaceable(ctx context.Context) error {
+	own, err := s.lastSound()
+	if own == nil {
+		return err
+	}
+	holds, _, err := s.othersBearOut(ctx, seamAt(own), true)
+	if err == nil && !holds {
+		return errParted
+	}
+	return err
 }
 
 // survey is what the peers say of their tips.
@@ -111,8 +127,8 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 	}
 	err = s.follow(ctx, found, atLeast)
 	if errors.Is(err, errGone) && found.agreed > s.store.Height() {
-		if s.hasAnotherHistory(ctx) {
-			return err // A copy would replace what may be the only state of the true history.
+		if err := s.checkReplaceable(ctx); err != nil {
+			return err
 		} else if err := s.copyState(ctx); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/network/identity"
@@ -27,6 +28,7 @@ import (
 type link struct {
 	catchupv1connect.CatchUpServiceClient
 	office lightv1connect.LightServiceClient
+	past   historyv1connect.HistoryServiceClient
 	close  func()
 	name   string
 	key    identity.PublicKey
@@ -81,6 +83,7 @@ func (n *Node) dial() (*session, error) {
 		s.all = append(s.all, &link{
 			CatchUpServiceClient: catchupv1connect.NewCatchUpServiceClient(client.Client),
 			office:               lightv1connect.NewLightServiceClient(client.Client),
+			past:                 historyv1connect.NewHistoryServiceClient(client.Client),
 			close:                client.Close, name: peer.Name, key: peer.Key, turn: turn, silence: silence,
 			isKin: func() bool { return n.isKin(peer.Key) },
 		})

@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"slices"
 
+	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/event"
@@ -52,16 +54,23 @@ func (n *Node) setSeams(seams []seam) error {
 	return files.Replace(disk, path, encoded)
 }
 
-// noteSeam comes before a copy of the state.
-func (n *Node) noteSeam() error {
+// lastSound returns the last attested block that is not damaged, or nil.
+func (n *Node) lastSound() (*ledgerv1.Block, error) {
 	height := n.store.Attested()
 	own, err := n.store.Block(height)
 	for ; errors.Is(err, store.ErrCorrupt); own, err = n.store.Block(height) {
 		height--
 	}
 	if errors.Is(err, store.ErrNoBlock) {
-		return nil
-	} else if err != nil {
+		return nil, nil
+	}
+	return own, err
+}
+
+// noteSeam comes before a copy of the state.
+func (n *Node) noteSeam() error {
+	own, err := n.lastSound()
+	if own == nil {
 		return err
 	}
 	seams, err := n.seams()
@@ -134,13 +143,19 @@ func (s *session) bearsOut(ctx context.Context, own seam, timeWillDo bool) (hold
 	}
 	if s.config.Past != nil {
 		if leaf, err := s.config.Past.Leaf(ctx, own.Height); err == nil {
-			var listed historyDigest
-			listed.addLeaf(leaf)
-			return listed == own.Digest, true, nil
+			return own.hasLeaf(leaf), true, nil
 		}
 	}
+	return s.othersBearOut(ctx, own, timeWillDo)
+}
+
+// othersBearOut is the part of bearsOut that goes by nothing of the node's own, and so can come before a copy.
+func (s *session) othersBearOut(ctx context.Context, own seam, timeWillDo bool) (holds, exact bool, failures error) {
 	if holds, failures = own.fits(ctx, s.agreedBlock); failures == nil {
 		return holds, true, nil
+	}
+	if leaf, err := s.agreedLeaf(ctx, own.Height); err == nil {
+		return own.hasLeaf(leaf), true, nil
 	}
 	if timeWillDo && s.config.Dated != nil {
 		if timeMs, err := s.config.Dated(ctx, own.Height); err == nil {
@@ -156,6 +171,35 @@ func (s *session) bearsOut(ctx context.Context, own seam, timeWillDo bool) (hold
 	}
 	return false, false, fmt.Errorf("nothing shows that its block %d is of the other nodes' history. If their copies "+
 		"of that block and the next are lost for good, %s: %w", own.Height, startAfresh, failures)
+}
+
+func (own seam) hasLeaf(leaf route.Hash) bool {
+	var listed historyDigest
+	listed.addLeaf(leaf)
+	return listed == own.Digest
+}
+
+// agreedLeaf returns a block's hash in the catalog of enough peers, which they keep when they let go of the block.
+func (s *session) agreedLeaf(ctx context.Context, height uint64) (route.Hash, error) {
+	span := catalog.SpanOf(height)
+	read := func(ctx context.Context, peer *link) ([]byte, error) {
+		answer, err := peer.past.Span(ctx, &historyv1.SpanRequest{Span: span})
+		if err != nil {
+			return nil, err
+		}
+		page, err := catalog.DecodePage(span, answer.GetPage())
+		if err != nil || page.Leaves[height-catalog.FirstOf(span)] == (route.Hash{}) {
+			return nil, fmt.Errorf("its catalog lacks block %d", height)
+		}
+		return page.Leaves[height-catalog.FirstOf(span)][:], nil
+	}
+	return fromAny(ctx, s, func(ctx context.Context, source *link) (route.Hash, error) {
+		leaf, err := read(ctx, source)
+		if err != nil {
+			return route.Hash{}, err
+		}
+		return route.Hash(leaf), s.confirm(ctx, source, claim{leaf, read})
+	})
 }
 
 // fits compares a seam with a source's block of that height or the next.

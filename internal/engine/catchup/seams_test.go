@@ -7,6 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
+	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
+	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -15,8 +19,8 @@ import (
 
 const lastOwn, copiedHeight = 12, 150
 
-// copiedOver returns a ledger whose node 0 has copied the state over its own blocks, which may be false, and restarted.
-func copiedOver(t *testing.T, c *chain, isFalse bool) []*member {
+// leftBehind returns a ledger whose node 0 must copy the state, and whose own blocks may be false.
+func leftBehind(t *testing.T, c *chain, isFalse bool) []*member {
 	nodes := newLedger(t, c, 4)
 	if forged := *c; isFalse {
 		forged.flavour, forged.forkAfter = 1, 5
@@ -25,12 +29,18 @@ func copiedOver(t *testing.T, c *chain, isFalse bool) []*member {
 	}
 	advance(lastOwn, nodes[0])
 	advance(copiedHeight, nodes[1:]...)
+	return nodes
+}
+
+// copiedOver is leftBehind once node 0 has copied the state, and restarted.
+func copiedOver(t *testing.T, c *chain, isFalse bool) []*member {
+	nodes := leftBehind(t, c, isFalse)
 	nodes[0].copyUnchecked()
 	nodes[0].restart()
 	return nodes
 }
 
-// copyUnchecked is what Level does if the peers cannot show the block after the node's last.
+// copyUnchecked is what Level does in 0.7.0, or if a false block has the true one's time.
 func (m *member) copyUnchecked() {
 	ctx := m.t.Context()
 	must(m.t, m.persist(ctx, "copy", func(s *session) error { return s.copyState(ctx) }))
@@ -45,6 +55,88 @@ func TestNoStateIsCopiedOverAnotherHistory(t *testing.T) {
 	advance(copiedHeight, nodes[1:]...)
 	err := nodes[0].Level(t.Context(), copiedHeight)
 	if height := nodes[0].store.Height(); height != lastOwn || !strings.Contains(fmt.Sprint(err), "another history") {
+		t.Errorf("it ends at block %d: %v", height, err)
+	}
+}
+
+// shelf serves the catalog of a node that has let go of its old blocks.
+type shelf struct {
+	historyv1connect.UnimplementedHistoryServiceHandler
+	page *catalog.Page
+}
+
+func (s shelf) Span(context.Context, *historyv1.SpanRequest) (*historyv1.SpanResponse, error) {
+	return &historyv1.SpanResponse{Page: s.page.Encode()}, nil
+}
+
+func (m *member) listFirstSpanOf(owner *member) {
+	page := new(catalog.Page)
+	for height := uint64(1); height <= catalog.SpanBlocks; height++ {
+		line := catalog.Line{Leaf: route.Hash{1}}
+		if block, err := owner.store.Block(height); err == nil {
+			line.Leaf = catalog.Leaf(block)
+		}
+		page.Add(line)
+	}
+	m.registers = func(services *connect.Server) {
+		m.Register(services)
+		historyv1connect.RegisterHistoryServiceHandler(services, shelf{page: page})
+	}
+	m.restart()
+}
+
+func TestAStateIsReplacedOnlyOnceSomethingShowsThatItsHistoryGoesOn(t *testing.T) {
+	for name, prepare := range map[string]func(t *testing.T, nodes []*member, kept *ledgerv1.Block){
+		"the peers' catalog": func(_ *testing.T, nodes []*member, _ *ledgerv1.Block) {
+			nodes[1].listFirstSpanOf(nodes[0]) // It lies.
+		},
+		"their pins": func(_ *testing.T, nodes []*member, kept *ledgerv1.Block) {
+			nodes[0].Node.config.Dated = func(context.Context, uint64) (int64, error) {
+				return kept.GetTimeUnixMs(), nil
+			}
+		},
+		"the archive": func(_ *testing.T, nodes []*member, kept *ledgerv1.Block) {
+			nodes[0].Node.config.Vouched = func(context.Context, uint64) (*ledgerv1.Block, error) { return kept, nil }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, isFalse := range []bool{true, false} {
+				nodes := leftBehind(t, newChain(), isFalse)
+				kept, err := nodes[1].store.Block(lastOwn)
+				must(t, err)
+				for _, peer := range nodes[1:] {
+					if name == "the peers' catalog" {
+						peer.listFirstSpanOf(peer)
+					}
+					peer.scratch(lastOwn)
+					peer.scratch(lastOwn + 1)
+				}
+				prepare(t, nodes, kept)
+				err = nodes[0].Level(t.Context(), copiedHeight)
+				isKept := nodes[0].store.Height() == lastOwn
+				if isKept != isFalse || strings.Contains(fmt.Sprint(err), "another history") != isFalse {
+					t.Errorf("its blocks are false: %v, its state is kept: %v, and it gives %v", isFalse, isKept, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAStateIsKeptWhileNothingShowsItsNextBlock(t *testing.T) {
+	nodes := leftBehind(t, newChain(), true)
+	for _, peer := range nodes[1:] {
+		peer.scratch(lastOwn)
+		peer.scratch(lastOwn + 1)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	nodes[0].Node.config.Vouched = func(context.Context, uint64) (*ledgerv1.Block, error) {
+		cancel()
+		return nil, errors.New("the archive is down")
+	}
+	err := nodes[0].Level(ctx, copiedHeight)
+	if height := nodes[0].store.Height(); height != lastOwn || !strings.Contains(fmt.Sprint(err), startAfresh) {
 		t.Errorf("it ends at block %d: %v", height, err)
 	}
 }

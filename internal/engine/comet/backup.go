@@ -47,7 +47,7 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 		if err := checkBase(&cfg, blocks); err != nil {
 			return err
 		}
-		if err := checkArchivedNext(ctx, &cfg, blocks, copier); err != nil {
+		if _, err := archivedNext(ctx, &cfg, blocks, copier); err != nil {
 			return err
 		}
 		if err := copier.Level(ctx, 1); err != nil {
@@ -80,25 +80,26 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 	return copied, err
 }
 
-// checkArchivedNext refuses an earlier copy if the archive has only blocks after it that do not follow it. The nodes
-// may have let go of that block, and nothing would then show this before the copy's state is replaced.
-func checkArchivedNext(ctx context.Context, cfg *Config, blocks *store.Store, copier *catchup.Node) (foreign error) {
+// archivedNext returns the archive's block that follows the last of an earlier copy, or nil. It fails if the archive
+// has only others of that height.
+func archivedNext(ctx context.Context, cfg *Config, blocks *store.Store, copier *catchup.Node,
+) (_ *ledgerv1.Block, foreign error) {
 	last, _ := blocks.Block(blocks.Attested()) // It may be empty, and the check finds damage.
 	if last == nil {
-		return nil
+		return nil, nil
 	}
 	for next, err := range cfg.History.Archived(ctx, last.GetHeight()) {
 		switch height := next.GetHeight(); {
 		case height > last.GetHeight()+1:
-			return foreign
+			return nil, foreign
 		case err != nil || height <= last.GetHeight() || copier.Verify(next) != nil:
 		case catchup.Follows(last, next) == nil:
-			return nil
+			return next, nil
 		default:
 			foreign = fmt.Errorf("its block %d is of another history than the archive's", last.GetHeight())
 		}
 	}
-	return foreign
+	return nil, foreign
 }
 
 // checkBase refuses a copy that has another block than the generation's base, or than its first.
@@ -123,11 +124,20 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 		peers = append(peers, catchup.Peer{Name: node.Name, Address: node.Address, Key: node.Key})
 	}
 	ledger := newExecutor(cfg).broker
-	copier, err := catchup.New(catchup.Config{
+	var copier *catchup.Node
+	// A ledger's only node shows a backup no catalog while it runs 0.7.0.
+	vouched := func(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+		next, err := archivedNext(ctx, cfg, blocks, copier)
+		if next.GetHeight() != height {
+			return nil, cmp.Or(err, fmt.Errorf("the archive does not show block %d", height))
+		}
+		return next, nil
+	}
+	copier, err = catchup.New(catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: blocks, Key: cfg.Key, Peers: live.Of(peers),
 		Trust:  light.New(light.Config{Origin: cfg.Origin, Verifiers: cfg.Verifiers, Logger: cfg.Logger}),
 		Proofs: func() [][]byte { return nil }, Verifiers: cfg.Verifiers,
-		GenesisRoot: cfg.Genesis.Root, Generation: cfg.generation, Logger: cfg.Logger,
+		GenesisRoot: cfg.Genesis.Root, Generation: cfg.generation, Logger: cfg.Logger, Vouched: vouched,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return ledger.View(state).Registry() },
 	})
 	if err != nil {

@@ -14,6 +14,8 @@ import (
 	"tidewater.example/ferry/internal/storage/history"
 )
 
+const landmarkFile = "archive-seen.json"
+
 // historyOf says where a node keeps its index, and opens its ledger's archive if there is one.
 func historyOf(p *process) (history.Config, error) {
 	p, err := p.withArchive()
@@ -45,7 +47,9 @@ func (p *process) openHistory() (_ history.Config, err error) {
 		return config, nil
 	}
 	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
-	place.Rehearsal = p.archiveRehearsal()
+	if place.Rehearsal = p.archiveRehearsal(); p.Listener != nil {
+		place.Note = filepath.Join(p.Layout.NodeState(p.Name), landmarkFile)
+	}
 	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
 	if err := p.chooseStore(&place); err != nil {
 		return config, err

@@ -25,6 +25,9 @@ type Config struct {
 	Bucket          *url.URL
 	Dir             string
 	Network, Ledger string
+	// Note, if set, is a file in which a node remembers that Dir has had its archive. It then refuses a bare mount
+	// point from its start.
+	Note string
 	// Stores are the Locations of all the ledger's, if its nodes do not share one.
 	Stores []string
 	// Key is the node's identity, and Nodes are those of all the ledger's present nodes, this one included.
@@ -51,7 +54,7 @@ type Archive struct {
 	keys
 }
 
-// Open does no I/O, so a node starts while its archive is down.
+// Open reads nothing in the archive, so a node starts while its archive is down.
 func Open(config Config) (*Archive, error) {
 	location := config.Dir
 	if config.Bucket != nil {
@@ -60,6 +63,9 @@ func Open(config Config) (*Archive, error) {
 	nowhere := &Archive{ledger: config.Ledger, rehearsal: config.Rehearsal}
 	errKeys := nowhere.derive(config)
 	a, err := nowhere.at(location, false)
+	if dir, isDir := a.bucket.(directory); isDir && config.Note != "" {
+		a.bucket, err = dir.notedIn(config.Note)
+	}
 	return a, errors.Join(err, errKeys, a.spreadOver(config.Stores))
 }
 

@@ -38,11 +38,13 @@ type directory struct {
 	// writing is held until a write has ended, even one that was abandoned, so that it lands on no later one.
 	writing chan struct{}
 	known   *atomic.Pointer[landmark]
+	// note, if set, is a file that keeps the landmark.
+	note string
 }
 
 func openDirectory(path string) directory {
 	turns, _ := directories.LoadOrStore(path, make(chan struct{}, mostFileOperations))
-	return directory{path, turns.(chan struct{}), make(chan struct{}, 1), new(atomic.Pointer[landmark])}
+	return directory{path, turns.(chan struct{}), make(chan struct{}, 1), new(atomic.Pointer[landmark]), ""}
 }
 
 // run returns the first result that an operation reports, or the end of ctx. An operation keeps its turn to its end.

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -140,7 +141,8 @@ type service struct{ *History }
 func (s service) authorize(ctx context.Context) error {
 	caller, known := rpcserver.Caller(ctx)
 	isCaller := func(n ledger.Node) bool { return n.Key == caller }
-	if !known || !slices.ContainsFunc(s.config.Siblings.Get(), isCaller) || s.IsRemoved(caller) {
+	isOwn := s.config.Key != nil && caller == identity.Public(s.config.Key) // A backup has a node's key.
+	if !known || !isOwn && !slices.ContainsFunc(s.config.Siblings.Get(), isCaller) || s.IsRemoved(caller) {
 		return connect.NewError(connect.CodePermissionDenied, "only the ledger's own nodes may read its history")
 	}
 	return nil
