@@ -71,13 +71,13 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N58 | A hung validator or archive costs a returning node 30 s | Did not reproduce | Beside a [hung archive](hung-mounts.md) a returning node was ready within 1 s. With one of four validators paused, another came back ten times: with old data, with none, after a rotation, and beside two empty spares. A change was final 3 to 6 s after its start, against 2 s with the first one killed. The state was small |
 | N59 | Two adapters are less available than one | Known issue | "Two adapters are less available than one", `TestASecondAdapterThatIsDownStopsNoRead`. It is [the price of believing neither alone](bugs/attached-ledger-believes-one-adapter.md) |
 | N60 | A faulty one of two adapters keeps replacing the key | Known issue | "Two adapters are less available than one", `TestOneOfTwoAdaptersCannotKeepItsOwnKeyInForce`. The chain can only [share out the time](bugs/adapter-keeps-its-key-in-force.md) |
-| N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. "A rotation between a newcomer's joining", `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved`. Not reached: a lost block, for which the manual has the commands |
+| N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. "A rotation between a newcomer's joining", `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved`. [A lost block](bugs/lost-rotation-shuts-a-route.md) is a known issue too |
 | N62 | `restore` refuses a gap that other nodes have | Fixed | [Entry](bugs/restore-refuses-a-gap-that-other-nodes-have.md), `TestRestoreTakesOldBlocksFromANodeThatRunsElsewhere` |
-| N63 | A Cosmos full node with one peer waits for a part for ever | Not reached | The fault is in the chain's own CometBFT |
+| N63 | A Cosmos full node with one peer waits for a part for ever | Fixed in the example chain | [Entry](bugs/example-full-node-stays-behind.md#a-part-that-was-never-sent-again). On another chain the false mark is in the CometBFT of the node's peer, where nothing of Ferry's runs. The adapter refuses to answer, and the manual asks for several peers |
 | N64 | A Cosmos app leaves out `Mempool` or `Lift` | Fixed | [Entry](bugs/app-can-leave-out-its-mempool.md), `TestAnAppCannotLeaveOutItsMempool`. Without `Lift` a node stops and says so: `TestOnlyTheChainsOwnUpgradeOrRestartLiftsItsLedger` |
 | N65 | An old large record ends state sync | Fixed | [Entry](bugs/old-large-record-still-ends-state-sync.md), `TestALiftSplitsARecordThatStateSyncWouldRefuse` |
 | N66 | A clock that jumps expires calls | Not a bug | The fault model allows it, and both ends agree (N142) |
-| N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Open: "A gateway that was down while", `TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed`. Not reached: a relay that lacks the record key of a ledger which is not on CometBFT |
+| N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Open: "A gateway that was down while", `TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed`. Also open: "A restarted relay can lose a ledger", `TestARestartedRelayFindsTheMovedNodeOfAnotherEngine` |
 | N68 | A ledger that stopped with a locked block cannot be lifted | [Fixed since](bugs/locked-block-bars-a-lift.md) | "A ledger under rules 4 or older cannot be lifted", `TestR17ALedgerThatStoppedWithALockedBlockIsLifted`. A ledger of `31ec329` under load met it in four of seven stops that followed the manual. `TestR17NoNodeLiftsItsLedgerOverALockedBlock` requires the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
 | N69 | Long silences on a starved machine | Speed | |
 | N70 | A surge's first seconds are saved and expire | Known issue | "The first seconds of a surge", `TestASurgeAtASlowWorkerIsRefusedBeforeItsCallsExpire` |

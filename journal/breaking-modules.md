@@ -28,6 +28,21 @@ The probe in Go has at most 23 variables and 49,200 copies in a function, and th
 The last two rows are a known issue. A price that covered a miss would make every load cost 100 times as much, and wazero's time to compile follows no count that I found.
 A module as a whole may have 32 million copies, since each can become machine code. The probe has 3.4 million.
 
+## A price for a miss
+
+[A later attempt](../experiments/priced-misses/README.md) charged only the loads that miss. The module keeps the tags of a cache of 256 KiB, which is deterministic, and pays 200 fuel for each miss. Each cell has two runs, at a load of about 200.
+
+| A run of | Today | With the model |
+|---|---|---|
+| a ring of loads through 16 MiB | 1.1 and 2.1 s | 24 and 10 ms |
+| a ring of 2,048 lines, each on another page | 1.1 and 0.9 s | 0.9 and 1.0 s |
+| the probe's counter | 32 and 15 µs | 45 and 31 µs |
+| its parsing of 5 KB of JSON | 2.3 and 2.0 ms | 2.6 and 2.7 ms |
+| its SHA-256 of 5 KB | 0.37 and 0.28 ms | 0.77 and 0.45 ms |
+
+It ends the ring of the known issue's test. But the second ring always hits the model and is as slow as ever, probably since it misses the processor's table of pages. A model would have to cover each such structure of each processor.
+Sound modules took 1.1 to 2.1 times as long, and the time to compile is untouched. So it was not kept.
+
 ## What reading did not break
 
 I found no way for a run to leave anything to the next. Every store, copy and host write marks its card, tables cannot change, and the globals and `memory.size` are put back. A failure of the state passes through the guest as the node's own.

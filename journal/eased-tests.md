@@ -28,6 +28,6 @@ Several tests had been changed after they failed, or with the code that they tes
 | `TestTheLastRelease`, with a worker that hangs | Two of its networks failed in the same second, so the machine is likely to have stood still. Under rules 7 that counts against a worker. | A call to a contract runs beside it, and what follows a slow one is tried again. With the client's word of its hung runs taken out, both still fail within 20 s. |
 | The CometBFT engine's `TestConformance` | A node that is 250 ms behind sends its relays to the others, and each check has one stream to one node. A slow disk repeats it. | Its nodes keep their relays. `TestASlowNodeSendsItsRelayAwayAndSaysThatItIsLate` tests the other way. |
 
-With 500 ms added to one in six of a node's syncs, other checks of conformance fail too: that node stopped answering, once for two minutes. That was not traced.
+With 500 ms added to one in six of a node's syncs, other checks of conformance fail too: that node stopped answering, once for two minutes. [Its disk could not keep up](bugs/slow-disk-never-gets-level.md).
 
 Two failures of `TestPromises` were the runner's. Once its shell ended while the test had two processes paused, and the kernel hung up on those. Once it deleted the test's program.

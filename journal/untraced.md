@@ -16,7 +16,6 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 - Four later dismissals from one node erase its first order.
 - A hung `reserve` whose calls have short timeouts may escape the ration of connections.
 - A new archive that has no folder yet is not guarded against an unmount.
-- A block that is damaged on a node has a minute to come from a sibling, however large it is. A limit on silence alone would let a faulty sibling trickle for hours, ahead of the archive.
 
 ## Two stops that a second look did not explain
 

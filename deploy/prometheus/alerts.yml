@@ -115,7 +115,7 @@ groups:
           summary: "{{ $labels.process }} reports {{ $labels.kind }}, which has stopped calls."
 
       - alert: FerryRunningOut
-        expr: ferry_ledger_troubles{kind=~"low_funds|expiring_trust_root|outdated_node"} > 0
+        expr: ferry_ledger_troubles{kind=~"low_funds|expiring_trust_root|outdated_node|outvoted_node"} > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

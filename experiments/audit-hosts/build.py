@@ -73,8 +73,8 @@ PATHS = {
     "forgetting-a-key": ("broker/seconds.go", "b.store.Delete(b.keys.whole(id.bytes[:]))"),
     "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
     "cancelling-in-a-run": ("broker/runs.go", "from := b.runFrom(p, index)"),
-    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.refusal(&a.ledger,"),
-    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "refusal = a.refusal(&w.peer.flow,"),
+    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.overloaded(limit)"),
+    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "return a.backedUp("),
     "collecting": (f"{COMET}/courier/courier.go", "c.passedOn[stage] = true"),
     "bypassing-a-collector": (f"{COMET}/courier/courier.go", "c.bypassCollector()\n\t}\n\tif c.waits()"),
 }

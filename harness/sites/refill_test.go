@@ -1,11 +1,15 @@
 package sites_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // outliveThreeDisks leaves only the last machine its data, and wants the ledger to go on from the archive unaided.
@@ -52,4 +56,47 @@ func TestThreeEmptyValidatorsGoOnFromTheArchiveInALaterGeneration(t *testing.T) 
 	e.comeBack()
 	e.call()
 	e.outliveThreeDisks()
+}
+
+func TestThreeEmptyValidatorsWithKitsFromBeforeAMoveFindTheBucket(t *testing.T) {
+	first, second := newSwitchedBucket(t), newSwitchedBucket(t)
+	e := newEstateIn(t, first.url)
+	noteOf := func(m *machine) string { return filepath.Join(m.Layout.NodeState(m.node), "archive.json") }
+	stale, err := os.ReadFile(noteOf(e.machines[3]))
+	e.Must(err)
+	e.moveTo(second.url)
+	e.call()
+	present, err := os.ReadFile(noteOf(e.machines[3]))
+	e.Must(err)
+	lost := e.machines[:3]
+	lost[0].Group.Process(lost[0].node).Kill()
+	e.call() // The survivor has had to vote for it.
+	replace := func(note []byte) {
+		for _, m := range lost {
+			m.Group.Process(m.node).Kill()
+		}
+		for _, m := range lost {
+			e.keepOnlyTheKit(m)
+			e.Must(os.WriteFile(noteOf(m), note, 0o600))
+			m.Start()
+		}
+	}
+	replace(stale)
+	var wrong error
+	e.until("the ledger goes on, or a node says why it does not", func() bool {
+		if said, _, _ := e.Try("doctor"); strings.Contains(said, "this node has its former settings") {
+			_, why, code := e.Try("call", "port/echo", "bank/echo", "--key", "held", "--wait", "10s")
+			if code != 0 {
+				wrong = errors.New(why)
+			}
+			return true
+		}
+		_, _, code := e.Try("call", "bank/echo", "port/echo", "--wait", "2s")
+		return code == 0
+	})
+	openbug.Shows(t, "Kits from before a move of the bucket halt a ledger that has only one disk left", wrong)
+
+	t.Log("the survivor's note mends it")
+	replace(present)
+	e.Eventually("call port/echo bank/echo --key held", "executed", fmt.Sprint("index ", len(e.keys)+1))
 }

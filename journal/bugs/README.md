@@ -217,6 +217,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
 - [doctor-misses-a-stuck-long-call-on-a-busy-pair](doctor-misses-a-stuck-long-call-on-a-busy-pair.md): `doctor` missed a stuck long call on a busy pair.
 - [doctor-misses-a-stuck-long-call](doctor-misses-a-stuck-long-call.md): `doctor` missed a stuck long call.
+- [doctor-misses-an-outvoted-validator](doctor-misses-an-outvoted-validator.md): `doctor` missed a validator that ran blocks wrongly.
 - [doctor-misses-withheld-calls](doctor-misses-withheld-calls.md): `doctor` and `trace` did not name withheld calls.
 - [doctor-takes-cancels-for-a-stall](doctor-takes-cancels-for-a-stall.md): `doctor` took a few cancels for a stall.
 - [documents-are-judged-on-arrival](documents-are-judged-on-arrival.md): A call's documents were judged on its arrival, and the rest at its turn.
@@ -363,6 +364,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
 - [invocations-overfill-a-block](invocations-overfill-a-block.md): Small invocations, or the end of an outage, made a block of any size.
 - [json-offers-outgrow-grpc-limit](json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
+- [json-response-passes-its-limit](json-response-passes-its-limit.md): A response in JSON can pass 4 MiB.
 - [junk-proposals-slow-the-ledger](junk-proposals-slow-the-ledger.md): A proposer's junk slowed its ledger for good.
 - [just-copied-block-passes-for-a-rival](just-copied-block-passes-for-a-rival.md): A node took an old block that it had just copied for a second history.
 - [keeps-move-a-slow-call-until-it-stalls](keeps-move-a-slow-call-until-it-stalls.md): Kept lots passed a slow call from copy to copy until it stalled.
@@ -439,6 +441,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [look-ups-end-every-validator](look-ups-end-every-validator.md): One token's look-ups ended every validator.
 - [lost-invoices-stop-the-service](lost-invoices-stop-the-service.md): Many lost rows with the app's keys stopped their service.
 - [lost-pins-and-a-hole](lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
+- [lost-rotation-shuts-a-route](lost-rotation-shuts-a-route.md): A route stays shut if every copy of a rotation's block is lost.
 - [lost-rows-entered-together-pay-twice](lost-rows-entered-together-pay-twice.md): Lost rows that were entered together paid twice.
 - [lost-span-fails-todays-listing](lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
 - [lot-that-comes-back-times-a-void-run](lot-that-comes-back-times-a-void-run.md): A call whose lot leaves and comes back stalls while it waits.
@@ -519,6 +522,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-binary-undoes-a-move](old-binary-undoes-a-move.md): Release 0.7.0 undid a move of the bucket.
 - [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
 - [old-gateway-fails-unnamed](old-gateway-fails-unnamed.md): A gateway that was left out of an upgrade failed requests, and nothing named it.
+- [old-kits-halt-beside-one-disk](old-kits-halt-beside-one-disk.md): Kits from before a move halt a ledger that has one disk left.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -870,6 +874,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [short-login-gets-no-answer](short-login-gets-no-answer.md): A login that lasted less than its ledger's finality got no answer.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
+- [siblings-copy-of-a-heavy-block-never-arrives](siblings-copy-of-a-heavy-block-never-arrives.md): A sibling's copy of a heavy block never arrived.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
 - [signer-hangs-at-its-start](signer-hangs-at-its-start.md): A signer whose module hung in its login ignored signals for good.
 - [signers-clock-ends-a-deadline](signers-clock-ends-a-deadline.md): One wrong clock let a settlement refund a call that was then executed.
@@ -895,6 +900,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload.
 - [slow-callee-is-throttled-without-load](slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-directory-fills-with-parts](slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
+- [slow-disk-never-gets-level](slow-disk-never-gets-level.md): A node with a slow disk never got level.
 - [slow-disk-never-lets-a-node-start](slow-disk-never-lets-a-node-start.md): A node on a slow disk never started after a burst.
 - [slow-finality-leaves-a-worker-idle](slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.

@@ -40,6 +40,17 @@ Go turns a `SIGFPE` into a panic on the thread that gets it, and can be made to 
 
 The panic is safe only while the thread runs the handler's own code, and a recursion spends most of its time in the runtime, growing its stack. No other thread can see where it is and signal it in one step. So this would end the node for queries that today only wait, and was dropped.
 
+### Why no bound exists within the process
+
+To spare the node, something must either catch the overflow or stop the goroutine before it. This is by the source of Go 1.26.
+
+1. **Nothing catches it.** `newstack` compares the stack with one limit for the whole process, and then calls `throw`. That runs no deferred function and no hook. `SetMaxStack` only moves the limit, and a ceiling of 2 GB stays.
+2. **Ferry's code need not run meanwhile.** A recursion that reads no state calls nothing of Ferry's, so nothing on its goroutine can panic or block.
+3. **No other goroutine can stop it.** The runtime exports no way to end or suspend one. A signal that becomes a panic fails as above. A thread that is frozen in a signal's handler never reaches a safe point, so the next collection stops the whole node.
+4. **Nobody can tell beforehand.** Whether a recursion ends is undecidable, and a trial run is the same run.
+
+So a bound needs another process or other machine code. The first was built and undone. The second is a module, whose stack is counted, and whose overflow fails only its query.
+
 The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
 
 ## Handlers in blocks

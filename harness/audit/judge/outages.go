@@ -16,16 +16,25 @@ type lostTime map[uint64]int64
 
 // lostTimeOf takes the part of each gap between blocks that does not count. Blocks are never early, so a ledger's
 // interval is among its shortest gaps.
+//
+// No stream dates a block that has no outcome, and those around an outage have none. Each such block counts for a whole
+// interval, and the lateness that is left is taken for that of the next block with a date.
 func lostTimeOf(times map[uint64]int64, counted func(height uint64, gapMs, intervalMs int64) int64) lostTime {
-	gaps, lost := map[uint64]int64{}, lostTime{}
+	var gaps []int64
 	for height, at := range times {
 		if before := times[height-1]; before > 0 {
-			gaps[height] = at - before
+			gaps = append(gaps, at-before)
 		}
 	}
-	sorted := slices.Sorted(maps.Values(gaps))
-	for height, gap := range gaps {
-		if ms := gap - counted(height, gap, sorted[len(sorted)/10]); ms > 0 {
+	if len(gaps) == 0 {
+		return nil
+	}
+	slices.Sort(gaps)
+	intervalMs, heights, lost := gaps[len(gaps)/10], slices.Sorted(maps.Keys(times)), lostTime{}
+	for i, height := range heights[1:] {
+		before := heights[i]
+		gap := times[height] - times[before] - int64(height-before-1)*intervalMs
+		if ms := gap - counted(height, gap, intervalMs); ms > 0 && times[before] > 0 {
 			lost[height] = ms
 		}
 	}

@@ -19,3 +19,14 @@ func TestOnlyLateAndCrowdedTimeExcusesAWorkerW6(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageCountsThoughItsBlocksHaveNoDates(t *testing.T) {
+	times := map[uint64]int64{1: 200, 2: 400, 12: 2400, 13: 2600, 18: 5600, 19: 5800, 21: 15_000}
+	excused, lost := excusedTimeOf(times, func(uint64) bool { return false }), outagesOf(times)
+	if ms := excused.between(1, 13) + lost.between(1, 19); ms != 0 {
+		t.Errorf("blocks that were on time, or no outage, excuse %d ms", ms)
+	}
+	if late, out := excused.between(13, 19), lost.between(19, 21); late != 2000-workersLateMs || out != 8800 {
+		t.Errorf("a delay of 2,000 ms excuses %d, and an outage of 8,800 ms %d", late, out)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -80,7 +81,15 @@ func TestACopyGoesOnAfterEveryNodeHasRestarted(t *testing.T) {
 					peer.store.KeepFor("the copier", 0)
 				}
 			}
-			advance(peers[0].store.Height()+40, peers...)
+			next := peers[0].store.Height() + 1
+			advance(next+39, peers...)
+			// A log is trimmed in the background, which a busy machine may put off.
+			for !logIsKept && slices.ContainsFunc(peers, func(peer *member) bool {
+				_, err := peer.store.Changes(next, 1, 1)
+				return err == nil
+			}) {
+				advance(peers[0].store.Height()+1, peers...)
+			}
 			ctx, cancel := context.WithCancel(t.Context())
 			cut.Store(&cancel)
 			if left.Store(4); !logIsKept && cuts == 2 {

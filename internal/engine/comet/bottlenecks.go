@@ -14,6 +14,8 @@ const (
 	slowSync, slowSyncs = 400 * time.Millisecond, 4
 	// slowFor is how long either is reported.
 	slowFor = 30 * time.Second
+	// outvotedFor is long, since the program is still at fault while no call happens to show it.
+	outvotedFor = 24 * time.Hour
 )
 
 // bottlenecks is what has lately held this node up. Others see only late calls, and would blame a worker or a relay.
@@ -22,6 +24,14 @@ type bottlenecks struct {
 	mu         sync.Mutex
 	turn, sync slowness
 	syncsInRow int
+	outvoted   outvotings
+}
+
+// outvotings are the blocks that the node has had to copy, since it ran them differently from a quorum.
+type outvotings struct {
+	count  int
+	height int64
+	at     time.Time
 }
 
 type slowness struct {
@@ -48,6 +58,14 @@ func (b *bottlenecks) noteSync(now time.Time, took time.Duration) {
 	}
 }
 
+func (b *bottlenecks) noteOutvoted(now time.Time, height int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if height != b.outvoted.height {
+		b.outvoted = outvotings{b.outvoted.count + 1, height, now}
+	}
+}
+
 func (b *bottlenecks) reports() (reports []*ledgerv1.TroubleReport) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -59,5 +77,12 @@ func (b *bottlenecks) reports() (reports []*ledgerv1.TroubleReport) {
 	}
 	add(b.turn, ledgerv1.Trouble_TROUBLE_SLOW_LINKS, "transactions wait %v for the other validators to take them")
 	add(b.sync, ledgerv1.Trouble_TROUBLE_SLOW_DISK, "each sync of its disk takes about %v")
+	if last := b.outvoted; time.Since(last.at) < outvotedFor {
+		reports = append(reports, &ledgerv1.TroubleReport{
+			Kind: ledgerv1.Trouble_TROUBLE_OUTVOTED_NODE,
+			Detail: fmt.Sprintf("its contracts did something else than a quorum's in block %d (blocks like this: %d)",
+				last.height, last.count),
+		})
+	}
 	return reports
 }

@@ -86,6 +86,7 @@ func (n *node) mayKeep(ran *ranBlock) (keep bool, err error) {
 			"height", b.height)
 	case n.outvoted < mostOutvoted:
 		n.outvoted++
+		n.forwarder.bottlenecks.noteOutvoted(time.Now(), b.height)
 		n.cfg.Logger.Warn("a quorum's contracts did something else in this block than this node's: one is not "+
 			"deterministic, or this node has another program", "height", b.height)
 		n.core.CannotRun()

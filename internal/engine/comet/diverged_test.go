@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -147,6 +148,27 @@ func TestAValidatorThatIsOutvotedCopiesTheBlockAndKeepsItsSeat(t *testing.T) {
 	}
 	s.stop(0)
 	s.audit(3, s.saveOnceTaken(3, s.nextCall()))
+}
+
+func TestAValidatorThatWasOutvotedSaysSoAfterBlocksOnWhichItAgreed(t *testing.T) {
+	s := splitting(t, 3, new(atomic.Bool))
+	saysSo := func(node int) bool {
+		routes, err := s.gateway(node).Routes(s.ctx, new(ledgerv1.RoutesRequest))
+		return err == nil && slices.ContainsFunc(routes.Troubles, func(report *ledgerv1.TroubleReport) bool {
+			return report.Kind == ledgerv1.Trouble_TROUBLE_OUTVOTED_NODE
+		})
+	}
+	// A node that is behind may copy the block without running it.
+	s.until("the odd node reports it", func() bool {
+		odd := s.nextCall()
+		odd.Body = []byte("odd")
+		s.saveOnceTaken(0, odd)
+		s.audit(3, s.saveOnceTaken(3, s.nextCall()))
+		return saysSo(3)
+	})
+	if saysSo(0) {
+		t.Error("a node of the quorum reports it too")
+	}
 }
 
 // saveOnceTaken sends a call until it is saved. An odd node that has lost a round may refuse it in its turn.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -69,7 +70,8 @@ func (t *teller) run(ctx context.Context, list func() *sightingv1.KeepRequest) {
 	defer t.asking.Wait()
 	var fresh, again, silence, idle <-chan time.Time
 	untold := t.own.untold
-	for retry := tellGap; ; {
+	retry := wake.Backoff{First: 2 * tellGap, Most: longestRetry}
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -84,12 +86,12 @@ func (t *teller) run(ctx context.Context, list func() *sightingv1.KeepRequest) {
 			}
 			t.begin(list())
 			untold, fresh, idle = t.own.untold, time.After(retellEvery), time.After(linkLife)
-			again, retry = time.After(tellGap), tellGap
+			again = time.After(tellGap)
+			retry.Reset()
 		case <-again:
 			if untold != nil {
 				t.begin(t.list)
-				retry = min(2*retry, longestRetry)
-				again = time.After(retry)
+				again = time.After(retry.Next())
 			}
 		case <-silence:
 		case r := <-t.replies:

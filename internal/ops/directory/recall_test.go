@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // The file has the record key, or is from before the member's first record.
@@ -19,16 +20,28 @@ func TestR20ARestartedRelayFindsNodesThatHaveAllMoved(t *testing.T) {
 		for _, hasKey := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " ", hasKey), func(t *testing.T) {
 				t.Parallel()
-				restartAfterAMove(t, name, hasKey)
+				if err := restartAfterAMove(t, name, netfile.Comet, hasKey, 20); err != nil {
+					t.Fatal(err)
+				}
 			})
 		}
 	}
 }
 
-func restartAfterAMove(t *testing.T, relay string, hasKey bool) {
+func TestARestartedRelayFindsTheMovedNodeOfAnotherEngine(t *testing.T) {
+	t.Parallel()
+	if err := restartAfterAMove(t, "relay-0", netfile.Sim, true, 20); err != nil {
+		t.Fatal("with the record key:", err)
+	}
+	openbug.Shows(t, "A restarted relay can lose a ledger whose nodes have all moved",
+		restartAfterAMove(t, "relay-0", netfile.Sim, false, 4))
+}
+
+// restartAfterAMove gives the relay so many polls after its restart.
+func restartAfterAMove(t *testing.T, relay, engine string, hasKey bool, patience int) error {
 	layout, recordKey, validator := netfile.In(t.TempDir()), identity.NewKey(), identity.NewKey()
 	network, err := netfile.Generate(layout, netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{
-		{Ledger: netfile.Ledger{Name: "port", Engine: netfile.Comet}, ValidatorCount: 1},
+		{Ledger: netfile.Ledger{Name: "port", Engine: engine}, ValidatorCount: 1},
 	}})
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +66,7 @@ func restartAfterAMove(t *testing.T, relay string, hasKey bool) {
 		network.Members = nil
 	}
 
-	for _, start := range []string{"first", "second"} {
+	for restarts, most := range []int{20, patience} {
 		ctx, cancel := context.WithCancel(t.Context())
 		found, polls := false, 0
 		directory.Follow(ctx, directory.Config{
@@ -61,14 +74,15 @@ func restartAfterAMove(t *testing.T, relay string, hasKey bool) {
 			Name: relay, Relay: true, Key: identity.NewKey(), Logger: slog.New(slog.DiscardHandler),
 			Changed: func(n *netfile.Network) { found = n.Ledger("port").Nodes[0].Key == present.key },
 			Read: func(error) {
-				if polls++; found || polls > 20 {
+				if polls++; found || polls > most {
 					cancel()
 				}
 			},
 		})
 		if cancel(); !found {
-			t.Fatalf("after its %s start the relay does not know where the ledger is", start)
+			return fmt.Errorf("after %d restarts the relay does not know where the ledger is", restarts)
 		}
 		former.record.Store(nil)
 	}
+	return nil
 }

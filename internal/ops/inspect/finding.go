@@ -54,6 +54,7 @@ const (
 	BlockedAdapter      Kind = "blocked adapter"
 	ExpiredRoot         Kind = "expired trust root"
 	OutdatedNode        Kind = "outdated node"
+	OutvotedNode        Kind = "outvoted node"
 	RetiredKey          Kind = "retired key"
 	OutdatedGateway     Kind = "outdated gateway"
 	TroubledStore       Kind = "troubled store"
@@ -77,7 +78,7 @@ var kindOrder = []Kind{
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,
-	LostRedundancy, DoubleSigner, OutdatedNode, OutdatedGateway, FillingDisk, LowFunds, ExpiringRoot,
+	LostRedundancy, DoubleSigner, OutvotedNode, OutdatedNode, OutdatedGateway, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, UnnamedAdmins,
 	RetiredKey,
 }

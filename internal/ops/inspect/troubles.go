@@ -19,7 +19,9 @@ var remedies = map[Kind]string{
 		"LEDGER PEER --root DATA`, and that of PEER `ferry admin peer reseal PEER LEDGER`",
 	ExpiringRoot: "make sure that PEER runs and that a relay carries this route, which renews the root",
 	OutdatedNode: "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
-	RetiredKey:   "on its machine, run `sync` and delete that file, since the key can still forge old blocks",
+	OutvotedNode: "restart it on the program that the other nodes run; if it has that already, a contract is not " +
+		"deterministic, or the machine computes wrongly",
+	RetiredKey: "on its machine, run `sync` and delete that file, since the key can still forge old blocks",
 	LostBlock: "apps that need the block get HISTORY_LOST until you restore the object or the data directory that " +
 		"had it, from a backup or the bucket's versions; the nodes then mend the rest",
 	FewCopies: "replace no disk until this has passed; start the nodes that are down, bring the archive back, or " +

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// longestRetry bounds the wait between attempts at spans that stay short of a copy. It doubles up to that.
+// longestRetry bounds the wait between attempts at spans that stay short of a copy, or at an archive in doubt.
 const longestRetry = time.Minute
 
 // A shortage is why a span must be tended again. Its cause is nil until that has been tried.
@@ -63,7 +63,8 @@ func spanError(span uint64, err error) error {
 
 // tendDue works off the spans that are due, for ever.
 func (h *History) tendDue(ctx context.Context) error {
-	for rest := retryAfter; ; rest = min(2*rest, longestRetry) {
+	retry := wake.Backoff{First: retryAfter, Most: longestRetry}
+	for {
 		due := maps.Collect(h.due.all())
 		spans := slices.Sorted(maps.Keys(due))
 		// An old span with no pin is proved by the next, and a disk is filled from its oldest block.
@@ -88,14 +89,14 @@ func (h *History) tendDue(ctx context.Context) error {
 		}
 		var again <-chan time.Time
 		if len(spans) > 0 {
-			again = time.After(rest)
+			again = time.After(retry.Next())
 			if err := h.notes.flush(); err != nil {
 				return err
 			}
 		}
 		select {
 		case <-h.dueMore:
-			rest = retryAfter / 2
+			retry.Reset()
 			wake.Sleep(ctx, settleTime)
 		case <-again:
 		case <-ctx.Done():

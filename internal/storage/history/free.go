@@ -108,12 +108,13 @@ func (h *History) probeBucket(ctx context.Context) error {
 
 // watchBucket probes the archive for as long as that is in doubt. If it is unsafe, the node takes its blocks back.
 func (h *History) watchBucket(ctx context.Context) error {
-	for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, patrolPause) {
+	retry := wake.Backoff{First: retryAfter, Most: longestRetry}
+	for ctx.Err() == nil {
 		why := h.probeBucket(ctx)
 		if why == nil {
 			select {
 			case <-h.doubtsBucket:
-				rest = retryAfter
+				retry.Reset()
 			case <-ctx.Done():
 			}
 			continue
@@ -125,11 +126,10 @@ func (h *History) watchBucket(ctx context.Context) error {
 			return err
 		}
 		if h.keepsAll() {
-			rest = patrolPause
+			wake.Sleep(ctx, patrolPause)
 		} else {
-			rest = min(rest, longestRetry)
+			retry.Wait(ctx)
 		}
-		wake.Sleep(ctx, rest)
 	}
 	return nil
 }

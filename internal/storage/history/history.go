@@ -117,6 +117,8 @@ type Config struct {
 
 	// fs stands in for the index's disk in tests of power loss.
 	fs vfs.FS
+	// copyTurn shortens the constant of that name in tests.
+	copyTurn time.Duration
 }
 
 // History is one node's blocks and their index. It is safe for concurrent use.

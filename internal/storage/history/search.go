@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -34,8 +35,8 @@ type search struct {
 	// reach has the places of the archive that it may read, and silent the failure of each that has not answered.
 	reach  []*archive.Archive
 	silent map[*archive.Archive]error
-	// sources are in the order in which they are tried. The last are the further ones that the caller has given.
-	sources, further []source
+	// These are tried before the siblings, and after them. The last are the further ones that the caller has given.
+	before, after, further []source
 	// proved is the block that was last found, and gave its source.
 	proved *ledgerv1.Block
 	gave   offer
@@ -56,7 +57,7 @@ func (h *History) searchSiblings(ctx context.Context, span uint64) *search {
 func (h *History) searchIn(ctx context.Context, span uint64, reach []*archive.Archive, further ...source) *search {
 	s := &search{History: h, ctx: ctx, span: span, reach: reach, further: further, silent: map[*archive.Archive]error{}}
 	s.listing, s.unlisted = h.listingOf(span)
-	s.sources = append(s.allSources(), further...)
+	s.before, s.after = s.archiveSources()
 	if s.entered && s.page == nil {
 		s.unlisted = s.fetchPage()
 	}
@@ -66,7 +67,10 @@ func (h *History) searchIn(ctx context.Context, span uint64, reach []*archive.Ar
 // offers yields every copy of a block but the node's own.
 func (s *search) offers(height uint64) iter.Seq2[offer, error] {
 	return func(yield func(offer, error) bool) {
-		for _, read := range s.sources {
+		siblings := &copying{History: s.History}
+		defer siblings.end()
+		sources := slices.Concat(s.before, []source{siblings.early}, s.after, s.further, []source{siblings.late})
+		for _, read := range sources {
 			for offered, err := range read(s.ctx, height) {
 				if !yield(offered, err) {
 					return

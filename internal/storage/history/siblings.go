@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -16,59 +17,84 @@ import (
 	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
 const (
-	// askTimeout covers a handshake with a distant node, and copyTimeout the heaviest block, of mostBlockBytes.
-	askTimeout, copyTimeout = 2 * time.Second, time.Minute
+	// askTimeout covers a handshake with a distant node, and copySilence its reading of a block of mostBlockBytes.
+	askTimeout, copySilence = 2 * time.Second, time.Minute
 	mostBlockBytes          = 512 << 20
+	// copyTurn is how long the siblings' copies of a block are awaited before those in the archive are tried.
+	copyTurn = time.Minute
 )
 
 var errSilentSibling = errors.New("a node that may have a copy does not answer")
 
 type sibling = historyv1connect.HistoryServiceClient
 
-// askSiblings is askWithin, for a short question of the HistoryService.
-func askSiblings[Answer any](
-	ctx context.Context, h *History, ask func(context.Context, sibling) (*Answer, error),
-) iter.Seq2[*Answer, string] {
-	return askWithin(ctx, h, askTimeout, func(ctx context.Context, link *rpc.Client) (*Answer, error) {
-		return ask(ctx, historyv1connect.NewHistoryServiceClient(link.Client))
-	})
+// A poll is one question to every sibling at once, so that none can hold up another's answer.
+type poll[Answer any] struct {
+	replies chan reply[Answer]
+	// open counts the replies that have yet to be taken.
+	open int
+	end  func()
 }
 
-// askWithin asks all at once, and yields the answers as they come, each with its sibling's name. It leaves out those
-// that fail.
-func askWithin[Answer any](
-	ctx context.Context, h *History, limit time.Duration, ask func(context.Context, *rpc.Client) (*Answer, error),
-) iter.Seq2[*Answer, string] {
-	type reply struct {
-		answer *Answer
-		from   string
+// A reply has no answer if the request failed.
+type reply[Answer any] struct {
+	answer *Answer
+	from   string
+}
+
+func startPoll[Answer any](
+	ctx context.Context, h *History, ask func(context.Context, *rpc.Client) (*Answer, error),
+) *poll[Answer] {
+	var asking sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	links := h.links.Get()
+	p := &poll[Answer]{make(chan reply[Answer], len(links)), len(links), func() { cancel(); asking.Wait() }}
+	for node, link := range links {
+		asking.Go(func() {
+			answer, err := ask(ctx, link)
+			if err != nil {
+				answer = nil
+			}
+			p.replies <- reply[Answer]{answer, node.Name}
+		})
 	}
+	return p
+}
+
+// answers yields them as they come, each with its sibling's name, until all have replied or a time has come.
+func (p *poll[Answer]) answers(until <-chan time.Time) iter.Seq2[*Answer, string] {
 	return func(yield func(*Answer, string) bool) {
-		var asking sync.WaitGroup
-		defer asking.Wait()
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		links := h.links.Get()
-		answers := make(chan reply, len(links))
-		for node, link := range links {
-			asking.Go(func() {
-				answer, err := ask(ctx, link)
-				if err != nil {
-					answer = nil
+		for p.open > 0 {
+			select {
+			case r := <-p.replies:
+				if p.open--; r.answer != nil && !yield(r.answer, r.from) {
+					return
 				}
-				answers <- reply{answer, node.Name}
-			})
-		}
-		for range links {
-			if r := <-answers; r.answer != nil && !yield(r.answer, r.from) {
+			case <-until:
 				return
 			}
 		}
+	}
+}
+
+// askSiblings puts a short question of the HistoryService to all. It leaves out those that fail.
+func askSiblings[Answer any](
+	ctx context.Context, h *History, ask func(context.Context, sibling) (*Answer, error),
+) iter.Seq2[*Answer, string] {
+	return func(yield func(*Answer, string) bool) {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		p := startPoll(ctx, h, func(ctx context.Context, link *rpc.Client) (*Answer, error) {
+			return ask(ctx, historyv1connect.NewHistoryServiceClient(link.Client))
+		})
+		defer p.end()
+		p.answers(nil)(yield)
 	}
 }
 
@@ -92,9 +118,18 @@ func (h *History) siblingsArchived(ctx context.Context, span uint64) bool {
 	return false
 }
 
-// siblingsCopies yields the copy of a block on each sibling's disk. All send theirs at once, so that none can hold up
-// another's. It ends with errSilentSibling unless all answer.
-func (h *History) siblingsCopies(ctx context.Context, height uint64) iter.Seq2[offer, error] {
+// copying is the transfer of one block from each sibling's disk. It goes on for as long as bytes come. But a faulty
+// sibling could trickle them for hours, so a search waits for one turn, then tries its other sources, and then waits
+// for the rest.
+type copying struct {
+	*History
+	poll  *poll[catchupv1.ReadHistoryResponse]
+	heard []string
+}
+
+// early is the source that begins the transfers.
+func (c *copying) early(ctx context.Context, height uint64) iter.Seq2[offer, error] {
+	turn := cmp.Or(c.config.copyTurn, copyTurn)
 	ask := func(ctx context.Context, link *rpc.Client) (*catchupv1.ReadHistoryResponse, error) {
 		response, err := copyFrom(ctx, link, height)
 		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeDataLoss {
@@ -103,18 +138,34 @@ func (h *History) siblingsCopies(ctx context.Context, height uint64) iter.Seq2[o
 		return response, err
 	}
 	return func(yield func(offer, error) bool) {
-		var heard []string
-		for answer, from := range askWithin(ctx, h, copyTimeout, ask) {
-			heard = append(heard, from)
-			blocks := answer.GetRecords()
-			if len(blocks) == 1 && blocks[0].GetHeight() == height &&
-				!yield(offer{block: blocks[0], sibling: from}, nil) {
-				return
-			}
-		}
-		if h.anySilentBut(heard) {
+		c.poll = startPoll(ctx, c.History, ask)
+		c.offer(height, time.After(turn), yield)
+	}
+}
+
+// late is the source that follows early. It ends with errSilentSibling unless all have answered.
+func (c *copying) late(_ context.Context, height uint64) iter.Seq2[offer, error] {
+	return func(yield func(offer, error) bool) {
+		if c.offer(height, nil, yield) && c.anySilentBut(c.heard) {
 			yield(offer{}, errSilentSibling)
 		}
+	}
+}
+
+func (c *copying) offer(height uint64, until <-chan time.Time, yield func(offer, error) bool) (wantsMore bool) {
+	for answer, from := range c.poll.answers(until) {
+		c.heard = append(c.heard, from)
+		blocks := answer.GetRecords()
+		if len(blocks) == 1 && blocks[0].GetHeight() == height && !yield(offer{block: blocks[0], sibling: from}, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *copying) end() {
+	if c.poll != nil {
+		c.poll.end()
 	}
 }
 
@@ -127,7 +178,7 @@ func copyFrom(ctx context.Context, link *rpc.Client, height uint64) (*catchupv1.
 	if err != nil {
 		return nil, err
 	}
-	return catchupv1connect.NewCatchUpServiceClient(link.Client).ReadHistory(ctx,
+	return catchupv1connect.NewCatchUpServiceClient(link.Client).ReadHistory(mux.WithSilence(ctx, copySilence),
 		&catchupv1.ReadHistoryRequest{First: height, Last: height})
 }
 

@@ -26,8 +26,8 @@ type offer struct {
 // A source yields each copy that it has of a block, or why it cannot.
 type source func(ctx context.Context, height uint64) iter.Seq2[offer, error]
 
-// allSources puts first the one that should have the blocks.
-func (s *search) allSources() []source {
+// archiveSources returns those that must be tried before the siblings, and those after.
+func (s *search) archiveSources() (before, after []source) {
 	var usual, rare []source
 	for _, place := range s.reach {
 		versioned := s.hasVersions(place)
@@ -54,9 +54,9 @@ func (s *search) allSources() []source {
 			}))
 	}
 	if s.isDropped(s.span) {
-		return slices.Concat(usual, []source{s.siblingsCopies}, rare)
+		return usual, rare
 	}
-	return slices.Concat([]source{s.siblingsCopies}, usual, rare)
+	return nil, slices.Concat(usual, rare)
 }
 
 // list finds the span's objects in a place.

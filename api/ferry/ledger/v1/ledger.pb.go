@@ -240,6 +240,8 @@ const (
 	Trouble_TROUBLE_SLOW_LINKS Trouble = 61
 	// Block after block waits long for the node's own disk.
 	Trouble_TROUBLE_SLOW_DISK Trouble = 62
+	// A quorum has lately run a block differently from this node, which copied the block.
+	Trouble_TROUBLE_OUTVOTED_NODE Trouble = 63
 )
 
 // Enum value maps for Trouble.
@@ -261,6 +263,7 @@ var (
 		13: "TROUBLE_SLOW_ARCHIVE",
 		61: "TROUBLE_SLOW_LINKS",
 		62: "TROUBLE_SLOW_DISK",
+		63: "TROUBLE_OUTVOTED_NODE",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_UNSPECIFIED":         0,
@@ -279,6 +282,7 @@ var (
 		"TROUBLE_SLOW_ARCHIVE":        13,
 		"TROUBLE_SLOW_LINKS":          61,
 		"TROUBLE_SLOW_DISK":           62,
+		"TROUBLE_OUTVOTED_NODE":       63,
 	}
 )
 
@@ -5062,7 +5066,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\xb3\x03\n" +
+	"\rSECTION_PROOF\x10\a*\xce\x03\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -5080,7 +5084,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
 	"\x14TROUBLE_SLOW_ARCHIVE\x10\r\x12\x16\n" +
 	"\x12TROUBLE_SLOW_LINKS\x10=\x12\x15\n" +
-	"\x11TROUBLE_SLOW_DISK\x10>2\x8f\x0e\n" +
+	"\x11TROUBLE_SLOW_DISK\x10>\x12\x19\n" +
+	"\x15TROUBLE_OUTVOTED_NODE\x10?2\x8f\x0e\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
