@@ -170,6 +170,7 @@ linters:
             - tidewater.example/ferry/client
             - tidewater.example/ferry/internal/connect
             - tidewater.example/ferry/internal/transport/dial
+            - tidewater.example/ferry/internal/transport/wake
         cli:
           list-mode: lax
           files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]

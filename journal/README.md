@@ -204,6 +204,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.
 - [known-restores](known-restores.md): how the connector proves a restore, and why only the operator passes over a failure.
 - [limits-of-a-replay](limits-of-a-replay.md): what a replay after a restore can put right, and what only the app can.
+- [books-that-differ](books-that-differ.md): why a restored database begins nothing until its books match the ledger, and why its own writers cannot be stopped.
 - [late-proofs](late-proofs.md): barring a lost database's calls and votes before the check for a restore.
 - [webhook-order](webhook-order.md): what a sender must wait for to keep offers in order, and which wait was worth its cost.
 - [webhook-contract](webhook-contract.md): what only a webhook's service can decide.

@@ -1,6 +1,6 @@
 # What a replay can put right, and what it cannot
 
-[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is half fixed at the second attempt, and two need knowledge that only the app has.
+[The replay](known-restores.md) left five faults as caveats in the manual. Each was looked at again. Two are fixed, one is half fixed at the second attempt, and two need knowledge that only the app has. [A later attempt](books-that-differ.md) ended most of what this leaves open.
 
 ## Money that is spent again after `ferry.pass_over`
 

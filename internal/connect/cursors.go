@@ -6,6 +6,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // idleBlocks is how far a stored cursor may fall behind while there is nothing to store with it. That is well within
@@ -87,7 +88,7 @@ func (cfg *Config) AwaitTaken(ctx context.Context, c *client.Client, past Past, 
 		if next, err = cfg.Earliest(ctx, c, past, from); next == 0 || next > info.Height {
 			break
 		}
-		for taken() == from && Sleep(ctx, leastPause) {
+		for taken() == from && wake.Sleep(ctx, leastPause) {
 			continue
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -51,7 +52,7 @@ func (r *Reporter) Set(troubles ...string) {
 func (r *Reporter) Run(ctx context.Context, c *client.Client, service string) {
 	var last string
 	var sent time.Time
-	for Sleep(ctx, reportEvery) {
+	for wake.Sleep(ctx, reportEvery) {
 		text := r.text.Load()
 		if text != nil && r.isDue(*text, last, sent) && c.Report(ctx, service, *text) == nil {
 			last, sent = *text, time.Now()

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *Server) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, err
 
 // awaitChange returns when so many hands are too few or needless, or ctx ends.
 func (s *Server) awaitChange(ctx context.Context, hands int) {
-	for heldAt := time.Now(); Sleep(ctx, heldAfter); {
+	for heldAt := time.Now(); wake.Sleep(ctx, heldAfter); {
 		held, idle := 0, true
 		for setback, began := range s.voting.Range {
 			if idle = false; setback.(*Setback).Held.Load() && time.Since(began.(time.Time)) > heldAfter {

@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
@@ -68,7 +70,6 @@ func (r *ration) with(ctx context.Context, step func(crowd int) error) error {
 
 // A Setback follows one pair through the failures of one kind of its work.
 type Setback struct {
-	Backoff
 	Pair, Kind string
 	Retries    *Retries
 	// Last is the failure of the last try, or empty.
@@ -79,6 +80,18 @@ type Setback struct {
 	hung bool
 	// missed takes the place of hung once the pair has waited in vain for its next try.
 	missed bool
+	pauses wake.Backoff
+}
+
+const leastPause, longestPause = 20 * time.Millisecond, 5 * time.Second
+
+// Pauses returns those between a connector's tries.
+func Pauses() wake.Backoff { return wake.Backoff{First: leastPause, Most: longestPause} }
+
+// Wait pauses before the next try, and reports whether ctx goes on.
+func (s *Setback) Wait(ctx context.Context) bool {
+	s.pauses = cmp.Or(s.pauses, Pauses())
+	return s.pauses.Wait(ctx)
 }
 
 // Try runs a step that needs a connection, and tells it how many pairs want each of those that it could have had.
@@ -118,7 +131,7 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 }
 
 // Clear follows a success, after which a failure is new again, and its pause is short.
-func (s *Setback) Clear() { s.Last, s.hung, s.missed, s.Backoff = "", false, false, Backoff{} }
+func (s *Setback) Clear() { s.Last, s.hung, s.missed, s.pauses = "", false, false, Pauses() }
 
 // Note records a failure, and logs it if it is a new one.
 func (s *Setback) Note(logger *slog.Logger, failure error) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 func TestAPairThatFailedOnceWaitsForNoneThatHang(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAPairThatFailedOnceWaitsForNoneThatHang(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		fail := func(s *Setback, after time.Duration) {
-			s.Note(logger, s.Try(ctx, func(int) error { Sleep(ctx, after); return errors.New("no answer") }))
+			s.Note(logger, s.Try(ctx, func(int) error { wake.Sleep(ctx, after); return errors.New("no answer") }))
 		}
 		for range connections {
 			go func() {
@@ -50,7 +52,7 @@ func TestPairsThatHangShutOutNoPairThatFailedOnce(t *testing.T) {
 				try := func(s *Setback, waits, takes time.Duration, result error) bool {
 					call, end := context.WithTimeout(ctx, waits)
 					defer end()
-					err := s.Try(call, func(int) error { Sleep(ctx, takes); return result })
+					err := s.Try(call, func(int) error { wake.Sleep(ctx, takes); return result })
 					if err != nil && !errors.Is(call.Err(), err) { // No connector counts a wait as a failure.
 						s.Note(logger, err)
 					}

@@ -492,6 +492,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
 - [new-call-spends-what-a-lost-call-has-taken](new-call-spends-what-a-lost-call-has-taken.md): A replay ended with a call unbooked, and a new call spent its money.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
+- [new-work-spends-what-the-books-lack](new-work-spends-what-the-books-lack.md): After a PostgreSQL restore, new work spent what the books lacked.
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-an-order](new-disks-forget-an-order.md): A member that replaced its disks forgot another ledger's order.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
@@ -815,6 +816,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [routers-404-keeps-a-gateway-down](routers-404-keeps-a-gateway-down.md): A gateway would not start while its issuer's router answered 404.
+- [row-and-replay-wait-for-each-other](row-and-replay-wait-for-each-other.md): A cancelled row and a replay waited for each other.
+- [row-that-reserve-makes-again-is-overtaken](row-that-reserve-makes-again-is-overtaken.md): A row that `reserve` made again had its outcome out of turn.
 - [row-and-survey-wait-for-each-other](row-and-survey-wait-for-each-other.md): A trigger's row and the survey waited for each other.
 - [row-behind-a-doubt-never-gets-its-outcome](row-behind-a-doubt-never-gets-its-outcome.md): A row behind a doubt never got the outcome of its call.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
@@ -988,7 +991,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [transfer-with-no-head-is-barred](transfer-with-no-head-is-barred.md): A transfer whose gateway crashed between its last two writes was barred.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
-- [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved runs again only after the replay, which is still open.
+- [trigger-on-an-unsaved-row-is-replayed-late](trigger-on-an-unsaved-row-is-replayed-late.md): A trigger on a row that was not saved ran again only after the replay.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.

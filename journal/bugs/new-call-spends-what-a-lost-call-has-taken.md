@@ -6,6 +6,6 @@ An independent tester, a model, saw a trigger that had paid run [too early](with
 
 **Fix.** No new call is reserved while a call with a drawn key has no row, and was executed or is still open. See [the options](../limits-of-a-replay.md#calls-that-no-code-makes-again). Under rules 7 it also keeps new calls waiting for a trigger on `not_saved`.
 
-**Cost.** Peers' calls to that database stall until the operator has entered the lost row or deleted its stray, as its triggers' calls already waited. A lost row with a key of the app's holds nothing up, which is a known issue.
+**Cost.** Peers' calls to that database stall until the operator has entered the lost row or deleted its stray, as its triggers' calls already waited. A lost row with a key of the app's held nothing up, until [a later fix](new-work-spends-what-the-books-lack.md).
 
 **Tests.** `TestANewCallCannotSpendWhatACallThatNoCodeMakesAgainHasTaken` replaces `TestARowThatNoCodeMakesAgainHoldsUpNoCall`, which required the second spending. `TestACallWhoseReserveHasMadeALostCallIsReservedAgain` has the exception.

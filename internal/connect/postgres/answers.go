@@ -144,7 +144,7 @@ func (l *line) order(ctx context.Context, r row) (err error) {
 // lookUp finds the outcome of a call that is older than its row, if the stream of outcomes has passed it. The app may
 // have entered it again after the database was put back.
 func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
-	for pause := new(connect.Backoff); ; pause.Wait(ctx) {
+	for pause := connect.Pauses(); ; pause.Wait(ctx) {
 		// The client answers from no block before one that it has heard of. And if the stream brings this outcome too,
 		// it must come first: it would be taken for a stray once the app had deleted the row.
 		info, err := l.ledger.Info(ctx)

@@ -1,6 +1,9 @@
 package postgres_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // forward has a bank defer a long call, for which it calls north/bank. It returns a backup from before that call's
 // outcome, and then has north serve it.
@@ -137,9 +140,21 @@ func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing
 	b.becomes(problems, "")
 }
 
-func TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeWaitsForTheOperator(t *testing.T) {
+func TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeHasItsOutcomeInTurn(t *testing.T) {
 	b := south(t)
 	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
+	b.passOver("south/bank to north/bank lane 1")
+	b.waitsFor("order", "call for a,", "steps")
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "1, 2")
+	b.becomes(problems, "")
+}
+
+// The release before has written the later outcome.
+func TestARowThatIsMadeAgainAfterALaterOutcomeWaitsForTheOperator(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
+	b.exec("ALTER TABLE ferry.strays ALTER passed SET DEFAULT true")
 	b.passOver("south/bank to north/bank lane 1")
 	b.becomes(written, "2")
 	b.exec("DELETE FROM restored")
@@ -191,13 +206,15 @@ func (b *bank) delay(when, table string) {
 		CREATE TRIGGER delay BEFORE INSERT ON ferry.inbox FOR EACH ROW WHEN (` + when + `) EXECUTE FUNCTION delay()`)
 }
 
+// No code can make a row whose key is the random default, so nothing waits for one.
 func TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder(t *testing.T) {
-	for keys, want := range map[[2]string]string{{"a", "b"}: "", {"b", "a"}: "disorder"} {
-		t.Run(keys[0]+" first", func(t *testing.T) {
+	a, z := "1a0c0000000-"+strings.Repeat("a", 32), "1a0c0000000-"+strings.Repeat("f", 32)
+	for keys, want := range map[[2]string]string{{a, z}: "", {z, a}: "disorder"} {
+		t.Run(want, func(t *testing.T) {
 			b := south(t)
 			b.connect()
 			backup := b.server.Backup()
-			b.exec(insert("a") + insert("b"))
+			b.exec(insert(a) + insert(z))
 			b.becomes(unended, "0")
 			b.fallBack(backup)
 			b.connect()

@@ -9,12 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
-// journal/restored-databases.md. No row at all makes one before a check for a restore, or during a replay.
+// journal/restored-databases.md. No row at all makes one before a check for a restore, during a replay, or while the
+// books differ from the ledger. Nor does a completion then accept a call.
 
 const (
 	// reviewEvery spaces a line's looks at whether its doubt is over.
@@ -41,7 +43,7 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	if err != nil {
 		return nil, err
 	}
-	unsaved := make([]bool, len(rows))
+	unsaved, withdrawn := make([]bool, len(rows)), make([]bool, len(rows))
 	doubting, stop := l.whileInDoubt(ctx, rows)
 	defer stop()
 	var asking errgroup.Group
@@ -50,6 +52,7 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		if !waits[r.Key] && (r.Verb == "call" || r.ByHand) {
 			asking.Go(func() error {
 				status, err := l.client.Lookup(doubting, l.Service, r.Key)
+				withdrawn[i] = status.GetStage() == ferryv1.Stage_STAGE_WITHDRAWN
 				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
 					rows[i].found = &client.Saved{Index: status.Index, Height: status.SavedHeight, Duplicate: true}
 				}
@@ -65,9 +68,9 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		if unsaved[i] && r.ByHand && looks > 0 {
 			neverLost = append(neverLost, r.Key)
 		}
-		isNew := unsaved[i] && r.Verb == "call" || waits[r.Key] && r.mayCall()
+		isNew := unsaved[i] && !withdrawn[i] && r.Verb == "call" || waits[r.Key] && r.mayCall() || r.Verb == "accept"
 		if isNew && r.InDoubt && l.doubted == "" {
-			l.doubted, l.doubtedAfter = r.Key, looks
+			l.doubted, l.doubtedAfter = cmp.Or(r.Key, fmt.Sprint(r.Index)), looks
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
@@ -111,7 +114,7 @@ func (l *line) whileInDoubt(ctx context.Context, rows []row) (_ context.Context,
 		key = rows[first].Key
 	}
 	l.lines.Go(func() {
-		for key != "" && connect.Sleep(doubting, slowLookUp) {
+		for key != "" && wake.Sleep(doubting, slowLookUp) {
 			var isOver bool
 			const query = "SELECT ferry.keeps_back($1, ferry.is_drawn($2)) IS NULL"
 			if err := l.work.QueryRow(ctx, query, l.id, key).Scan(&isOver); err == nil && isOver {
@@ -125,13 +128,13 @@ func (l *line) whileInDoubt(ctx context.Context, rows []row) (_ context.Context,
 // review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows
 // are sifted again: their calls may have been saved since, and the survey would wait for their answers. So would
 // the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all. And
-// rows that were held are looked up once the hold is over.
+// rows that were held are looked up once the hold is over, or withdrawn once their cancels may go first.
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	var saved []string
 	var isFree bool
 	const query = `SELECT ferry.keeps_back($1, ferry.is_drawn($3)), ferry.hold($1) IS NULL,
-		ARRAY(SELECT key FROM ferry.unanswered WHERE pair = $2)`
+		ARRAY(SELECT key FROM ferry.unanswered WHERE pair = $2 UNION SELECT key FROM ferry.recalled WHERE pair = $2)`
 	err := l.work.QueryRow(ctx, query, l.id, l.name, l.doubted).Scan(&why, &isFree, &saved)
 	isKept := func(key string) bool { return l.kept[key] }
 	switch {

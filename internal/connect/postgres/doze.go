@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A term whose outbox is empty waits in the database, until a new row interrupts it. See schema/08f-doze.sql and
@@ -55,7 +55,7 @@ func (t *term) awaitBeat(ctx context.Context, calm bool) bool {
 	if calm && t.dozing.Load() {
 		rest(ctx, t.stirred, time.After(dozingBeatEvery))
 	}
-	return connect.Sleep(ctx, time.Until(due))
+	return wake.Sleep(ctx, time.Until(due))
 }
 
 // rest waits for a signal, or for a limit if there is one.

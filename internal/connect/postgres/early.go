@@ -10,6 +10,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A call that was offered early may never arrive, and then gets no verdict. Its reservation is ended once no vote that
@@ -37,13 +38,13 @@ func (t *term) pairOf(call earlyCall) *ferryv1.Pair {
 
 // watchEarly runs until ctx ends.
 func (t *term) watchEarly(ctx context.Context) {
-	for connect.Sleep(ctx, earlyLookEvery) {
+	for wake.Sleep(ctx, earlyLookEvery) {
 		if share := t.share.Load(); share == nil || share.place != 0 || !t.checked.Load() || t.replaying.Load() {
 			continue
 		}
 		if err := t.voidEarly(ctx); err != nil && ctx.Err() == nil {
 			t.Logger.Warn("cannot yet release the early offers whose calls have not arrived", "error", err)
-			connect.Sleep(ctx, earlyPatience)
+			wake.Sleep(ctx, earlyPatience)
 		}
 	}
 }

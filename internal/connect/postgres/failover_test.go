@@ -47,9 +47,11 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.exec(insert("lost") +
 		"INSERT INTO ferry.calls (key, destination, payload) VALUES ('changed', 'north/echo', '1');" +
 		insert("new") + "UPDATE bank.accounts SET cents = 1000 WHERE name = 'bob'")
-	b.becomes("SELECT key, index, outcome FROM ferry.calls WHERE length(key) < 10 ORDER BY key",
-		"changed <nil> not_saved, lost 2 executed, new 4 executed")
-	b.is("SELECT key FROM ferry.strays", "changed")
+	const rows = "SELECT key, index, outcome FROM ferry.calls WHERE length(key) < 10 ORDER BY key"
+	b.becomes(rows, "changed <nil> not_saved, lost 2 executed, new <nil> <nil>")
+	b.waitsFor("doubt", "what call changed has taken", "ferry.calls WHERE key = 'new' AND index > 0")
+	b.is("DELETE FROM ferry.strays RETURNING key", "changed")
+	b.becomes(rows, "changed <nil> not_saved, lost 2 executed, new 4 executed")
 	ends("executed")
 	b.becomes(accounts, "ann 0 0, bob 300 0")
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // earlyPause is the wait of an outcome that has overtaken the answer to its call.
@@ -58,7 +58,7 @@ func (t *term) apply(ctx context.Context, pair string) {
 			state = ""
 			t.fail(ctx, s, err)
 		case state == "early":
-			connect.Sleep(ctx, earlyPause)
+			wake.Sleep(ctx, earlyPause)
 		case turn != nil && *turn != pair:
 			t.wake(*turn)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -24,7 +25,7 @@ func (t *term) watchLag(ctx context.Context) error {
 			coalesce((array_agg(pair ORDER BY came_at))[1], ''),
 			(SELECT min(pid) FROM pg_stat_activity WHERE datname = current_database() AND age(backend_xmin) > $2)
 		FROM behind`
-	for connect.Sleep(ctx, lagEvery) {
+	for wake.Sleep(ctx, lagEvery) {
 		var lag connect.Lag
 		var holder *int
 		err := t.own.QueryRow(ctx, query, t.Service, oldSnapshot).Scan(&lag.Events, &lag.Age, &lag.Pair, &holder)

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // Unless the term dozes, the outbox is polled: at the first pace while it has had news within the last, and otherwise
@@ -59,7 +59,7 @@ func (t *term) send(ctx context.Context, s share) error {
 	lines := map[string]*line{}
 	seen, busyAt := "1:1:", time.Now() // No transaction is visible in this snapshot.
 	drowsyAt := busyAt.Add(dozeAfter)
-	for pause := busyPoll; connect.Sleep(ctx, pause); {
+	for pause := busyPoll; wake.Sleep(ctx, pause); {
 		var news map[string]tidings
 		if news, seen, err = t.news(ctx, seen); err != nil {
 			return err

@@ -43,7 +43,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer func() { stop(); reporting.Wait(); c.Close() }()
 	reporting.Go(func() { reporter.Run(ctx, c, cfg.Service) })
 
-	var pause connect.Backoff
+	pause := connect.Pauses()
 	for began, met := false, false; ; pause.Wait(ctx) {
 		t := newTerm(&cfg, c, &reporter)
 		t.met = met
@@ -57,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 		case refused, errors.Is(err, errNewerSchema), !began && !unreachable(err):
 			return err
 		case t.steady():
-			pause = connect.Backoff{}
+			pause.Reset()
 		default:
 			reporter.Set(fmt.Sprintf("a copy of the connector cannot work: %v", err))
 		}

@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // The client keeps a row through an outage, and then sends it, and a gateway keeps one while its peer has no room. So a
@@ -31,7 +32,7 @@ const (
 
 // probe keeps the time of the ledger's last answer.
 func (o *outbox) probe(ctx context.Context) {
-	for ok := true; ok; ok = connect.Sleep(ctx, probeEvery) {
+	for ok := true; ok; ok = wake.Sleep(ctx, probeEvery) {
 		if _, err := o.ledger.Info(ctx); err == nil {
 			o.reachedAt.Store(new(time.Now()))
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -91,28 +90,18 @@ func TestVotesWaitForTheOutcomesFromBeforeTheirCopyBegan(t *testing.T) {
 // The trigger does not pay again, as when it sees other books than it first did. Nothing serves north/bank.
 func TestANewCallCannotSpendWhatACallThatNoCodeMakesAgainHasTaken(t *testing.T) {
 	for payee, list := range map[string]string{"north/echo": "strays", "north/bank": "open_calls"} {
-		t.Run(list, func(t *testing.T) {
-			b := south(t)
-			ends := b.loseAllOfAnns("outcome", "DEFAULT", payee, "RETURN NULL")
-			b.connect()
-			b.becomes("SELECT count(*) FROM ferry.problems WHERE message ~ 'could spend.*ferry."+list+"'", "1")
-			b.is("SELECT count(*) FROM reserved", "0")
-			b.is("TABLE ferry.restores", "")
-			b.exec("UPDATE bank.accounts SET cents = 0 WHERE name = 'ann'; DELETE FROM ferry." + list)
-			ends(uncovered)
-		})
+		for _, key := range []string{"DEFAULT", ownKey} {
+			t.Run(list+" "+key, func(t *testing.T) {
+				b := south(t)
+				ends := b.loseAllOfAnns("outcome", key, payee, "RETURN NULL")
+				b.connect()
+				b.waitsFor("voting", "could spend.*ferry."+list, "reserved")
+				b.is("TABLE ferry.restores", "")
+				b.exec("UPDATE bank.accounts SET cents = 0 WHERE name = 'ann'; DELETE FROM ferry." + list)
+				ends(uncovered)
+			})
+		}
 	}
-}
-
-// Nothing tells such a key from one that the app's own transaction gave, whose row no code will make again.
-func TestANewCallCannotSpendWhatACallUnderTheAppsKeyHasTaken(t *testing.T) {
-	b := south(t)
-	b.loseAllOfAnns("outcome", ownKey, "north/echo", "RETURN NULL")
-	b.connect()
-	b.becomes("SELECT count(*) FROM reserved", "1")
-	b.becomes("SELECT count(*) FROM ferry.incoming", "0")
-	openbug.Shows(t, "After a PostgreSQL restore, a new call can spend what a lost row with the app's own key had paid",
-		b.differs(accounts, "ann 1000 0, bob 1000 0"))
 }
 
 // The call is offered early, and arrives only after the restore. Its reserve has paid east.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A term applies nothing and begins nothing until it knows whether its database was put back. The database keeps that
@@ -19,10 +20,10 @@ const renewEvery = 50 * time.Millisecond
 // to a block after which no lost call or vote can count. It then attends to every replay, until the term ends.
 func (t *term) check(ctx context.Context) {
 	s := t.setback(t.Service, "checking for a restore")
-	for (t.looks.Load() == 0 || t.Serve != "" && !t.barred.Load()) && connect.Sleep(ctx, earlyPause) {
+	for (t.looks.Load() == 0 || t.Serve != "" && !t.barred.Load()) && wake.Sleep(ctx, earlyPause) {
 		continue
 	}
-	for free, ok := false, true; ok; ok = connect.Sleep(ctx, renewEvery) {
+	for free, ok := false, true; ok; ok = wake.Sleep(ctx, renewEvery) {
 		if free && !t.replaying.Load() {
 			rest(ctx, t.replayBegun, nil)
 			continue
@@ -46,7 +47,7 @@ func (t *term) barVotes(ctx context.Context) error {
 			t.barred.Store(works)
 			return err
 		}
-		connect.Sleep(ctx, behindPause)
+		wake.Sleep(ctx, behindPause)
 	}
 	err := t.client.Disband(ctx, t.Service)
 	t.barred.Store(err == nil)

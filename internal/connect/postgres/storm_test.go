@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/connect"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 var (
@@ -70,7 +71,7 @@ func (b *bank) clerk(random *rand.Rand, clerk int, other string, count int, leas
 	began := time.Now()
 	for number := range count {
 		time.Sleep(time.Until(began.Add(least * time.Duration(number) / time.Duration(count))))
-		for pause := new(connect.Backoff); b.Ctx.Err() == nil; {
+		for pause := connect.Pauses(); b.Ctx.Err() == nil; {
 			_, err := b.db.Exec(b.Ctx, pay, clerk, number, anyAccount(random), other+"/bank", anyAccount(random),
 				random.IntN(10_001)-5000, clerk%lanes)
 			if err == nil || hasCode(err, "23505") {
@@ -89,7 +90,7 @@ func (b *bank) teller(ctx context.Context, random *rand.Rand) {
 		moved AS (UPDATE bank.accounts a SET cents = a.cents + amount.cents FROM amount
 			WHERE name = $1 RETURNING amount.cents)
 		INSERT INTO cash SELECT $1, cents FROM moved`
-	for connect.Sleep(ctx, 5*time.Millisecond) {
+	for wake.Sleep(ctx, 5*time.Millisecond) {
 		// The table cash has those that count.
 		_, _ = b.db.Exec(b.Ctx, serve, anyAccount(random), random.IntN(20_001)-10_000)
 	}

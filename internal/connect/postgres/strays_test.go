@@ -15,8 +15,7 @@ func TestAReplaySetsARunOfStraysAsideAtOnce(t *testing.T) {
 	for _, key := range []string{"a", "b"} {
 		b.exec("UPDATE ferry.calls SET cancel = true WHERE key = $1", key)
 		b.becomes(unended+" AND key IN ('fee', '"+key+"')", "0")
-		b.exec(`INSERT INTO ferry.calls (key, destination, lane)
-			SELECT $1::text || i, 'north/echo', i % 4 FROM generate_series(1, 100) i`, key)
+		b.exec("INSERT INTO ferry.calls (destination, lane) SELECT 'north/echo', i % 4 FROM generate_series(1, 100) i")
 		b.becomes(unended+" AND destination = 'north/echo'", "0")
 	}
 	b.fallBack(backup)

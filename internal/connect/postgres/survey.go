@@ -84,6 +84,12 @@ type suspect struct {
 	Lane        uint32
 }
 
+// isCall reports whether the ledger's call with a suspect's key has its row's content.
+func (t *term) isCall(ctx context.Context, source string, s suspect) (bool, error) {
+	status, err := t.client.Lookup(ctx, source, s.Key)
+	return s.call(&ferryv1.Pair{From: source, To: s.Destination, Lane: s.Lane}, "").Matches(status), err
+}
+
 // unexplained returns the keys of the suspects, but for those whose rows the ledger will answer with their calls.
 func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]string, error) {
 	result, _ := t.work.Query(ctx, "SELECT * FROM ferry.suspects($1, $2, $3, $4)", t.id, t.Service, open, earlier)
@@ -96,8 +102,8 @@ func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]strin
 			continue
 		}
 		asking.Go(func() error {
-			status, err := t.client.Lookup(ctx, t.Service, s.Key)
-			if s.call(&ferryv1.Pair{From: t.Service, To: s.Destination, Lane: s.Lane}, "").Matches(status) {
+			is, err := t.isCall(ctx, t.Service, s)
+			if is {
 				keys[i] = ""
 			}
 			return err

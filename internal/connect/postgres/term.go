@@ -189,7 +189,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 	const query = `SELECT place, places, waiting, ferry.is_replaying(), coalesce(ferry.hold($1), ''), ARRAY(
 			SELECT format('%s: %s: %s', pair, kind, message) FROM ferry.problems
 			WHERE starts_with(pair, $2 || ' ') AND since < now() - interval '1 second' ORDER BY since LIMIT 1000)
-		FROM ferry.beat($1, $2)`
+		FROM ferry.beat($1, $2), ferry.review_deferred($2)`
 	stopSending := func() {}
 	defer func() { stopSending() }()
 	var calm bool

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -186,8 +185,9 @@ func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderTheAppsKey(t *
 }
 
 func TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderRules7(t *testing.T) {
-	openbug.Shows(t, "Under rules 7, a trigger on `not_saved` runs again too late after a PostgreSQL restore",
-		spendAfterATriggerOnAnUnsavedRow(underRules7(t), ownKey))
+	if err := spendAfterATriggerOnAnUnsavedRow(underRules7(t), ownKey); err != nil {
+		t.Error(err)
+	}
 }
 
 func spendAfterATriggerOnAnUnsavedRow(b *bank, key string) (spent error) {

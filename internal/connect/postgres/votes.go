@@ -7,9 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // behindPause is the wait of a vote for verdicts that must be applied first.
@@ -21,13 +24,13 @@ const checksPause = 100 * time.Millisecond
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	resume := client.Untimed(ctx) // The check takes some blocks, which may be slow.
-	for !t.checked.Load() && connect.Sleep(ctx, behindPause) {
+	for !t.checked.Load() && wake.Sleep(ctx, behindPause) {
 		continue
 	}
 	for resume(); ctx.Err() == nil; {
 		// In a replay the database would reserve nothing, and needs its connections.
 		if t.replaying.Load() {
-			connect.Sleep(ctx, behindPause)
+			wake.Sleep(ctx, behindPause)
 			continue
 		}
 		var votes []client.Vote
@@ -45,7 +48,7 @@ func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) (
 		default:
 			s.Held.Store(true)
 			t.awaitChecks(ctx, s)
-			connect.Sleep(ctx, behindPause)
+			wake.Sleep(ctx, behindPause)
 		}
 	}
 	return nil, ctx.Err()
@@ -63,7 +66,7 @@ func (t *term) awaitChecks(ctx context.Context, s *connect.Setback) {
 			return
 		}
 		resume = client.Untimed(ctx)
-		connect.Sleep(ctx, checksPause)
+		wake.Sleep(ctx, checksPause)
 	}
 }
 
@@ -76,8 +79,9 @@ func attached(attachments []*client.Attachment) string {
 	return string(text)
 }
 
-func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferryv1.Run) ([]client.Vote, error) {
-	offers, n := run.Offers, len(run.Offers)
+// offered returns the arguments by which the database's functions take a run.
+func (t *term) offered(pair string, lockMS int64, offers []*ferryv1.Offer) []any {
+	n := len(offers)
 	indexes, payloads, longs, deadlines := make([]uint64, n), make([][]byte, n), make([]bool, n), make([]time.Time, n)
 	deals, documents := make([]string, n), make([]string, n)
 	for i, o := range offers {
@@ -88,12 +92,26 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 		}
 		indexes[i], payloads[i], longs[i], deadlines[i] = o.Index, o.Payload, o.Long, connect.Deadline(o)
 	}
+	return []any{t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals, documents}
+}
+
+func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferryv1.Run) ([]client.Vote, error) {
+	offers := run.Offers
+	args := t.offered(pair, lockMS, offers)
 	var answers []string
 	var results [][]byte
 	var failure *string
-	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $9, $10)",
-		t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals, run.Early, documents,
-	).Scan(&answers, &results, &failure)
+	voteOn := func(vouched uint64) error {
+		const call = "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $10, $9, $11)"
+		return t.work.QueryRow(ctx, call, append(args, run.Early, vouched)...).Scan(&answers, &results, &failure)
+	}
+	err := voteOn(0)
+	if err == nil && failure != nil && len(answers) == 0 {
+		var maker uint64
+		if maker, err = t.findMaker(ctx, args); maker > 0 {
+			err = voteOn(maker)
+		}
+	}
 	if err == nil && failure != nil && len(answers) == 0 {
 		err = errors.New(*failure)
 	}
@@ -106,4 +124,23 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 		votes[i] = connect.VoteOn(offers[i], word, results[i], strings.Fields(ids)...)
 	}
 	return votes, nil
+}
+
+// findMaker returns the index of an offered call whose reserve makes a lost row again under the app's key, or 0. The
+// row's content must be its call's too, since a key from a counter comes again for another call.
+func (t *term) findMaker(ctx context.Context, offered []any) (uint64, error) {
+	type remade struct {
+		suspect
+		Source string
+	}
+	result, _ := t.work.Query(ctx, "SELECT * FROM ferry.try_reserves($1, $2, $3, $4, $5, $6, $7, $8, $9)", offered...)
+	rows, err := pgx.CollectRows(result, pgx.RowToStructByNameLax[remade])
+	for _, r := range rows {
+		if is, err := t.isCall(ctx, r.Source, r.suspect); err != nil {
+			return 0, err
+		} else if is {
+			return r.Index, nil
+		}
+	}
+	return 0, err
 }

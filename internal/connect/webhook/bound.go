@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // The spool only copies the ledger. So once it is full the streams wait, and deliveries make room.
@@ -44,7 +45,7 @@ func (k *connector) withRoom(work string, write func() error) error {
 			return err
 		}
 		s.Last = fmt.Sprintf("this waits for room in %s: %v", k.State, err)
-		if k.troubles.note(s); !connect.Sleep(k.ctx, lag/4) {
+		if k.troubles.note(s); !wake.Sleep(k.ctx, lag/4) {
 			return k.ctx.Err()
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 func TestTheStatusAloneAnswersAVerdict(t *testing.T) {
@@ -62,7 +62,7 @@ func TestANewCallIsOfferedWhileOldVerdictsAreDelivered(t *testing.T) {
 	var repeats atomic.Int64
 	d.interfere(func(_ http.ResponseWriter, e *event) bool {
 		if e.Type == "call.verdict" {
-			connect.Sleep(d.Ctx, 200*time.Millisecond) // The service is slow.
+			wake.Sleep(d.Ctx, 200*time.Millisecond) // The service is slow.
 			repeats.Add(1)
 		}
 		return false

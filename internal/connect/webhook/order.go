@@ -7,6 +7,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A copy that has lost a pair may still offer any call that it was given, however late. The service refuses that only
@@ -58,7 +59,7 @@ func (k *connector) awaitOrder(ctx context.Context, p *pair, run *ferryv1.Run, s
 		if s.Held.Store(true); !o.failing.Load() {
 			resume = client.Untimed(ctx)
 		}
-		connect.Sleep(ctx, behindPause)
+		wake.Sleep(ctx, behindPause)
 		if resume(); ctx.Err() != nil {
 			return ctx.Err()
 		}

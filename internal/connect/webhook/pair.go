@@ -9,6 +9,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
@@ -103,7 +104,7 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 		if since := p.owedSince.Load(); since == nil || time.Since(*since) <= lag {
 			break
 		}
-		if s.Held.Store(true); !connect.Sleep(ctx, behindPause) {
+		if s.Held.Store(true); !wake.Sleep(ctx, behindPause) {
 			return nil, ctx.Err()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // A replay is what a start with --from-block delivers again. The HTTP service may have lost it, and would then promise
@@ -40,7 +41,7 @@ func (k *connector) watchReplay() {
 		"no call is offered until all up to block %d has been delivered again, as --from-block asked", k.replay.until)}
 	k.troubles.note(s)
 	defer k.troubles.clear(s)
-	for ok := true; ok; ok = connect.Sleep(k.ctx, behindPause) {
+	for ok := true; ok; ok = wake.Sleep(k.ctx, behindPause) {
 		if k.replay.heard.Load() <= k.replay.until {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // insist repeats a request until it succeeds or ctx ends, and reports which.
@@ -18,7 +19,7 @@ func (k *connector) insist(ctx context.Context, s *connect.Setback, p *pair, req
 			return true
 		}
 		s.Wait(ctx)
-		connect.Sleep(ctx, time.Until(retryAt(err)))
+		wake.Sleep(ctx, time.Until(retryAt(err)))
 	}
 	return false
 }

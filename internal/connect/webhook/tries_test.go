@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 func TestOffersThatHangBeyondTheirCallsShareHalfOfTheConnectionsAndAreReported(t *testing.T) {
@@ -28,7 +29,7 @@ func TestOffersThatHangBeyondTheirCallsShareHalfOfTheConnectionsAndAreReported(t
 		hang := func() error {
 			hanging.Add(1)
 			defer hanging.Add(-1)
-			connect.Sleep(ctx, requestTimeout)
+			wake.Sleep(ctx, requestTimeout)
 			return errors.New("no answer")
 		}
 		defer stop()

@@ -12,6 +12,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // Config says what to connect.
@@ -109,7 +110,7 @@ func (k *connector) start(c *client.Client) error {
 	var reporter connect.Reporter
 	k.tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
 	k.tasks.Go(func() {
-		for connect.Sleep(k.ctx, time.Second/4) {
+		for wake.Sleep(k.ctx, time.Second/4) {
 			reporter.Set(append(k.troubles.list(), k.NoteLag(k.lag())...)...)
 		}
 	})

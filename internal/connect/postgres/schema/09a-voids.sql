@@ -23,10 +23,12 @@ BEGIN
   END IF;
 END $$;
 
-CREATE OR REPLACE PROCEDURE ferry.vote_on(
+-- The calls up to the index vouched are known to have been reserved by a database that is lost.
+DROP PROCEDURE ferry.vote_on;
+CREATE PROCEDURE ferry.vote_on(
   copy text, line text, lock_ms integer, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[],
   deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text, early boolean DEFAULT false,
-  documents text[] DEFAULT NULL
+  documents text[] DEFAULT NULL, vouched bigint DEFAULT 0
 ) LANGUAGE plpgsql AS $$
 DECLARE
   began timestamptz := clock_timestamp();
@@ -52,7 +54,7 @@ BEGIN
       ferry.lock_call(c.id);
     EXIT WHEN NOT checked OR ferry.is_replaying();
     IF i = 1 THEN
-      lacking := EXISTS (TABLE ferry.unbooked);
+      lacking := ferry.discrepancy() IS NOT NULL;
     END IF;
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
@@ -76,7 +78,7 @@ BEGIN
     ELSIF EXISTS (SELECT FROM ferry.voids g WHERE g.pair = line AND g.index = c.index AND g.deadline = c.deadline) THEN
       v := ferry.refuse('the call was given up at its deadline by clocks that were ahead, so send it again');
     ELSE
-      failure := CASE WHEN lacking THEN ferry.bars_reserve(line, c.index) END;
+      failure := CASE WHEN lacking AND c.index > vouched THEN ferry.bars_reserve(line, c.index) END;
       EXIT WHEN failure IS NOT NULL;
       BEGIN
         v := ferry.run_app('reserve', c, NULL);

@@ -16,15 +16,6 @@ BEGIN
         UNION ALL SELECT key, 'open_calls' FROM ferry.open_calls WHERE ferry.lacks_row(source, key)) lost LIMIT 1));
 END $$;
 
--- A call that has ended is known as a stray alone, so that the operator's word on it is needed once.
-CREATE OR REPLACE FUNCTION ferry.add_strays(events ferry.inbox[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  INSERT INTO ferry.strays SELECT pair, index, key, verdict, reason, result FROM unnest(events) ON CONFLICT DO NOTHING;
-  DELETE FROM ferry.open_calls WHERE (source, key) IN (SELECT split_part(pair, ' ', 1), key FROM unnest(events));
-  PERFORM ferry.report(pair, 'stray', format('call %s was %s, but no row of ferry.calls says so', key, verdict))
-  FROM (SELECT DISTINCT ON (pair) pair, key, verdict FROM unnest(events) ORDER BY pair, ordinal DESC) newest;
-END $$;
-
 CREATE OR REPLACE FUNCTION ferry.hold(copy text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF NOT ferry.is_checked(copy) THEN

@@ -42,6 +42,12 @@ BEGIN
       AND CASE WHEN c.examined IS NOT NULL THEN NOT EXISTS (SELECT FROM ferry.unexamined(c)) END));
 END $$;
 
+-- A new row may hold the very money that an event of the replay needs. So once the operator has passed over an event,
+-- these rows get their outcomes.
+CREATE VIEW ferry.recalled AS
+SELECT pair, key FROM ferry.outbox o WHERE EXISTS (TABLE ferry.passed) AND verb = 'call'
+  AND (SELECT cancel FROM ferry.calls c WHERE c.source = split_part(o.pair, ' ', 1) AND c.key = o.key);
+
 -- While a copy is held, this gives those keys that are not known to have calls. The first tests are the quick ones.
 CREATE FUNCTION ferry.held_keys(copy text, service text, keys text[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -53,6 +59,7 @@ BEGIN
       AND (SELECT 1 FROM ferry.open_calls c WHERE c.source = service AND c.key = k) IS NULL);
   RETURN CASE WHEN keys = '{}' THEN keys ELSE ARRAY(SELECT unnest(keys)
     EXCEPT SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!'
+    EXCEPT SELECT key FROM ferry.recalled WHERE pair > service || ' ' AND pair < service || '!'
     EXCEPT SELECT key FROM ferry.strays WHERE pair > service || ' ' AND pair < service || '!') END;
 END $$;
 
@@ -116,7 +123,7 @@ DECLARE
 BEGIN
   SELECT * INTO c FROM ferry.calls WHERE source = split_part(e.pair, ' ', 1) AND key = e.key;
   IF FOUND AND c.outcome IS NULL AND c.index IS NOT DISTINCT FROM e.index THEN
-    IF (CASE WHEN e.late AND c.by_code THEN ferry.set_aside(e, c) END) THEN
+    IF (CASE WHEN ferry.defer_outcome(e, c) THEN true WHEN e.late AND c.by_code THEN ferry.set_aside(e, c) END) THEN
       RETURN 'done';
     ELSIF e.index IS NULL AND c.reason IS NULL AND e.reason IS NOT NULL THEN
       c.reason := e.reason;
@@ -132,8 +139,9 @@ BEGIN
     PERFORM ferry.run_app('outcome', NULL, c);
     INSERT INTO ferry.notices VALUES (e.pair, e.ordinal, e.key);
     PERFORM ferry.review_strays(e, c);
-    IF ferry.is_drawn(e.key) AND e.index IS NOT NULL THEN
-      DELETE FROM ferry.open_calls WHERE source = c.source AND key = e.key;
+    DELETE FROM ferry.open_calls WHERE source = c.source AND key = e.key AND e.index IS NOT NULL;
+    IF e.late THEN
+      PERFORM ferry.resume_outcomes(e.pair);
     END IF;
   ELSIF FOUND AND num_nonnulls(c.index, c.outcome, c.reason) = 0 THEN
     RETURN 'early';
