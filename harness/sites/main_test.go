@@ -33,6 +33,7 @@ func TestMain(m *testing.M) {
 	}
 	contracts := testnet.Troublesome()
 	contracts["books"], contracts["papers"] = books(), papers()
+	contracts["hangs"] = contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) { select {} }}
 	testnet.Main(m, contracts)
 }
 

@@ -23,7 +23,7 @@ func startWithTwoPeers(t *testing.T) (w *world, bucketDir string) {
 
 func startBehind(t *testing.T, front func(*http.Request)) (w *world, bucketDir string) {
 	t.Parallel()
-	port, bucketDir := testnet.Ledger("port"), t.TempDir()
+	port, bucketDir := testnet.Ledger("port", [2]string{"hangs", "hangs"}), t.TempDir()
 	port.Engine, port.BlockMS = netfile.Comet, 100
 	port.Archive, port.OffSite = frontedBucketIn(t, bucketDir, front), true
 	w = &world{Net: testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("mint"))}
@@ -274,6 +274,57 @@ func TestARestoredPeerStaysUnheardThoughTheLedgerHasMadeAsManySegments(t *testin
 	w.Eventually("call port/echo bank/echo --key another --detach --wait 1s", stillUnheard)
 	if w.hasLogged(heard, portNodes...) {
 		t.Error("a node has dropped its doubt")
+	}
+}
+
+// B1
+func TestADoubtOutlastsAHandlerThatHangs(t *testing.T) {
+	w, _ := loseAPayment(t)
+	w.Stop("bank.node0")
+	w.Start("mint.node0", "relay-0")
+	w.startPort()
+	w.Succeeds("call mint/echo port/hangs --detach --key hangs")
+	for _, node := range portNodes {
+		w.Until(node+" starts afresh", func() bool { return w.hasLogged("to be rid of a handler", node) })
+	}
+	w.Succeeds("call port/echo mint/echo --key afterwards", "executed")
+	for _, node := range portNodes {
+		if !w.notesDoubt(node) {
+			t.Fatal(node, "has dropped its doubt")
+		}
+	}
+	w.Eventually("withdraw port/echo payment --wait 1s", stillUnheard)
+}
+
+// B1: no note of the doubt is left, and the generation begins after the lost blocks' heights.
+func TestARestoreOfALedgerInDoubtStillWaitsForItsWitness(t *testing.T) {
+	w, lostHeight := loseAPayment(t)
+	w.Stop("bank.node0")
+	w.Start("mint.node0")
+	w.startPort()
+	for range 3 { // Each makes a segment for every peer.
+		w.Succeeds("admin rotate port")
+	}
+	w.Until("port is past the lost blocks", func() bool {
+		w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
+		return w.height() > lostHeight+4
+	})
+	w.cutPower()
+	for _, node := range portNodes {
+		w.Must(errors.Join(os.RemoveAll(w.Layout.NodeData(node)), os.Truncate(w.Layout.Log(node), 0),
+			os.Remove(filepath.Join(w.Layout.NodeState(node), hindsight.File))))
+	}
+	w.Start("bank.node0")
+	w.Eventually("restore port --old-validators-gone", "Restored port")
+	w.startPort()
+	const serving = "caught up, and answering"
+	w.Until("port names bank, or serves", func() bool {
+		said, _, _ := w.Try("doctor")
+		return strings.Contains(said, "bank.node0: it holds an attestation of another block") ||
+			w.hasLogged(serving, portNodes...)
+	})
+	if w.hasLogged(serving, portNodes...) {
+		t.Error("a node has gone on")
 	}
 }
 

@@ -759,6 +759,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-believes-a-kept-off-site-setting](restore-believes-a-kept-off-site-setting.md): A restore believed a kept `off_site` setting.
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
+- [restore-forgets-a-doubt](restore-forgets-a-doubt.md): A restore forgot a cold start's doubt.
 - [restore-from-a-backup-passes-a-lone-copy](restore-from-a-backup-passes-a-lone-copy.md): A restore from a backup passed over a lone copy of the next block.
 - [restore-goes-by-the-kits-members](restore-goes-by-the-kits-members.md): A restore from an old kit dropped what it kept for newer members, and did not hear them.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
@@ -960,6 +961,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
 - [stuck-callee-fills-the-waitlist](stuck-callee-fills-the-waitlist.md): A stuck callee took the whole waitlist, and healthy pairs deadlocked.
 - [stuck-driver-goes-unnoticed](stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
+- [stuck-handler-ends-a-doubt](stuck-handler-ends-a-doubt.md): A handler that hung ended a cold start's doubt.
 - [stuck-listener-stops-every-outcome](stuck-listener-stops-every-outcome.md): A stuck listener stopped every outcome.
 - [stuck-send-with-nul-key-cannot-be-skipped](stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.

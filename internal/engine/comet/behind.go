@@ -49,7 +49,7 @@ func (n *node) search() {
 
 // runSearch shows the peers what it finds.
 func (n *node) runSearch(ctx context.Context, tip hindsight.Tip) {
-	if tip.CheckFence != nil {
+	if tip.CheckFence != nil || n.disk.hindsight.IsInDoubt() {
 		tip.CheckWitness = func(ctx context.Context, source string, untrusted [][]byte) error {
 			return n.checkWitness(ctx, tip, source, untrusted)
 		}

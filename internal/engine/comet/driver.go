@@ -124,7 +124,9 @@ func (n *node) advance() error {
 	if err := n.followStart(); err != nil {
 		return err
 	}
-	n.followDoubt()
+	if err := n.followDoubt(); err != nil {
+		return err
+	}
 	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {

@@ -35,24 +35,27 @@ type doubt struct {
 
 // followDoubt comes before the node first answers. A warm start makes no search, so it asks in the background if a
 // sibling is in doubt, or the node itself was. It doubts every peer until it has had an answer.
-func (n *node) followDoubt() {
+func (n *node) followDoubt() error {
 	if fewer := n.doubt.fewer; fewer != nil && n.core.Proof().Height == 0 {
 		n.doubt.fewer = nil
 		n.shareDoubt(*fewer)
 	}
-	if n.hasBegun || n.doubt.watched || n.doubt.asking || !n.standsAlone() ||
-		!n.core.HasStarted() || !n.anyDoubts() {
-		return
+	if n.hasBegun || n.doubt.watched || n.doubt.asking || !n.core.HasStarted() || !n.anyDoubts() {
+		return nil
 	}
 	tip := n.searchTip()
 	tip.Running, n.doubt.asking = true, true
+	if err := n.disk.hindsight.TakeUpDoubt(tip); err != nil {
+		return err
+	}
 	n.shareDoubt(slices.Sorted(maps.Keys(tip.Heads)))
 	n.runSearch(n.ctx, tip)
+	return nil
 }
 
 func (n *node) anyDoubts() bool {
 	for place := range n.peers {
-		if report, connected := n.core.Heard(place); connected && report.InDoubt {
+		if report, connected := n.core.Heard(place); connected && report.InDoubt && n.standsAlone() {
 			return true
 		}
 	}

@@ -28,22 +28,35 @@ func (s *Search) IsInDoubt() bool {
 	return s.memory.InDoubt
 }
 
+// TakeUpDoubt returns once a node that shares its siblings' doubt would remember that. Its next start might otherwise
+// doubt nobody, and pass for one that has heard all.
+func (s *Search) TakeUpDoubt(tip Tip) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.setDoubt(tip, true)
+}
+
 // noteDoubt returns the names of the peers that the node goes on without, once it would remember that there are any.
 func (s *Search) noteDoubt(tip Tip, unheard []Unheard) (names []string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if tip.CheckFence != nil && (tip.IsCold() || tip.Running || s.memory.InDoubt) {
+	if tip.CheckFence != nil && tip.IsCold() || tip.Running || s.memory.InDoubt {
 		for _, peer := range tip.peersAmong(unheard) {
 			names = append(names, peer.Name)
 		}
 	}
-	if s.memory.InDoubt == (names != nil) {
-		return names, nil
+	return names, s.setDoubt(tip, names != nil)
+}
+
+// setDoubt needs the lock.
+func (s *Search) setDoubt(tip Tip, isInDoubt bool) error {
+	if s.memory.InDoubt == isInDoubt {
+		return nil
 	}
-	if s.memory.InDoubt, s.memory.DoubtedAfter, s.memory.DoubtedRoot = names != nil, 0, nil; names != nil {
+	if s.memory.InDoubt, s.memory.DoubtedAfter, s.memory.DoubtedRoot = isInDoubt, 0, nil; isInDoubt {
 		s.memory.DoubtedAfter, s.memory.DoubtedRoot = tip.soundUpTo(), tip.Root.Encode()
 	}
-	return names, s.memory.store(s.disk, s.dir)
+	return s.memory.store(s.disk, s.dir)
 }
 
 // soundUpTo is where a doubt seems to begin. A node that takes up its siblings' doubt, or their blocks, cannot tell.
@@ -115,8 +128,36 @@ func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source st
 			if isFirst && (isInOffice || root.Equal(began.Root)) {
 				return s.rival(proof)
 			}
-			return fmt.Errorf("it holds an attestation of another block %d than this node's", proof.Height)
+			return anotherBlock(proof)
+		}
+	}
+	return s.checkBeforeBase(ctx, own, source, untrusted)
+}
+
+// checkBeforeBase fails if a member shows a block whose place the generation's own has taken. A restore may have begun
+// it on data that had gone on in doubt. Only an operator can tell whether that block was given up, so no node stops.
+func (s *Search) checkBeforeBase(ctx context.Context, own Chain, source string, untrusted [][]byte) error {
+	if own.Generation.Height == 0 {
+		return nil
+	}
+	retired, _ := own.RetiredAfter(0) // A restore may have given up the block of a rotation.
+	tip := Tip{GenesisMs: max(own.GenesisMs, own.Generation.VouchedMs)}
+	for _, tip.Root = range append(retired, own.Root) {
+		proofs, err := s.Weigh(tip, source, untrusted)
+		if err != nil {
+			return err
+		}
+		for _, proof := range proofs {
+			if proof.Height > min(own.Generation.Height, own.Height) {
+				continue
+			} else if block, err := own.Block(ctx, proof.Height); err == nil && proof.precedes(block) {
+				return anotherBlock(proof)
+			}
 		}
 	}
 	return nil
+}
+
+func anotherBlock(proof *Proof) error {
+	return fmt.Errorf("it holds an attestation of another block %d than this node's", proof.Height)
 }

@@ -38,6 +38,8 @@ type Witness struct {
 	Quorum int
 	// Needed says that no other member answers for this one at a remembered start, since that memory is not recent.
 	Needed bool
+	// Spared says that the start does not wait for this member. That is no answer, so it ends no doubt.
+	Spared bool
 	// Keeper says that the ledger leaves its attestations with this member. Another may never have seen a block.
 	Keeper bool
 }
@@ -138,6 +140,7 @@ func (t Tip) awaited(h hearing) string {
 			"in every copy of the network file", genesis.UTC().Format(time.RFC3339))
 	}
 	cold := t.IsCold()
+	h.unheard = Only(h.unheard, func(u Unheard) bool { return !u.Spared })
 	// A member's word has no proof, so it does not outweigh an operator's, or a machine's memory.
 	objecting := Only(h.unheard, func(u Unheard) bool {
 		return u.Objects() && (u.Role == Archive || cold || t.isNew())

@@ -174,6 +174,30 @@ func TestAPeerThatAColdStartDidNotWaitForStaysInDoubtAcrossRestarts(t *testing.T
 	})
 }
 
+func TestOnlyAnAnswerEndsADoubt(t *testing.T) {
+	for name, change := range map[string]func(*Tip, []Source){
+		"a start that waits for no member": func(_ *Tip, sources []Source) {
+			for i := range sources {
+				sources[i].Of.Spared = true
+			}
+		},
+		"a start with no fence": func(tip *Tip, _ []Source) { tip.CheckFence = nil },
+	} {
+		onNode(t, func(n *node) {
+			n.tip.CheckFence = func(context.Context, uint64) error { return nil }
+			search, err := Open(n.disk, "/", attest.NewVerifiers(), nil)
+			n.check(err)
+			n.check(search.TakeUpDoubt(n.tip))
+			n.tip.Continuity = watermark.Unbroken
+			sources := cast("bank+ customs-")
+			change(&n.tip, sources)
+			if found, _ := n.start(sources...); found.Awaited != "" || !slices.Contains(found.Doubted, "customs") {
+				n.t.Errorf("%s awaits %q, and doubts %q", name, found.Awaited, found.Doubted)
+			}
+		})
+	}
+}
+
 func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.CheckFence = func(context.Context, uint64) error { return nil }

@@ -30,6 +30,8 @@ type latest struct {
 	heard   directory.Heard
 	// alone is nil unless the process is a rehearsal's, and then names its ledger.
 	alone atomic.Pointer[string]
+	// sameLife says that the process is a node which has started afresh by itself, after it had served.
+	sameLife atomic.Bool
 	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.

@@ -94,7 +94,8 @@ func (w witnesses) unlessAbsent(role hindsight.Role, name string, quorum int) hi
 	if w.isAbsent(name) {
 		return hindsight.Witness{}
 	}
-	return hindsight.Witness{Role: role, Name: name, Quorum: quorum, Needed: w.lapsed}
+	spared := role == hindsight.Member && w.Latest.sameLife.Load()
+	return hindsight.Witness{Role: role, Name: name, Quorum: quorum, Needed: w.lapsed, Spared: spared}
 }
 
 // forCommand reports whether the asker is no running node, and so has no siblings that search with it.

@@ -27,15 +27,13 @@ func passOnLife(p *process) []string {
 	return append(os.Environ(), lifeVariable+"="+strconv.Itoa(os.Getpid()))
 }
 
-// takeUpLife spares such a start its wait for the members. They are still asked, and a proof still stops the node.
+// takeUpLife spares such a start its wait for the members. They are still asked, a proof still stops the node, and a
+// doubt about them goes on.
 func takeUpLife(p *process) {
 	same := os.Getenv(lifeVariable) == strconv.Itoa(os.Getpid())
 	_ = os.Unsetenv(lifeVariable) // fails only for a bad name
-	if !same {
-		return
-	}
-	p.served.Store(true)
-	for _, member := range p.Latest.withHeard().Ledgers {
-		p.Latest.heard.Absent.Store(member.Name, true)
+	if same {
+		p.Latest.sameLife.Store(true)
+		p.served.Store(true)
 	}
 }
