@@ -33,9 +33,6 @@ func (s *state) logEntry(number uint64) registry.LogEntry {
 
 // writeLog dates an entry, and numbers it if it is new.
 func (b *Block) writeLog(entry *registry.LogEntry) {
-	if b.settings.versions.Rules < registry.AdminRules {
-		return
-	}
 	if entry.Number == 0 {
 		entry.Number = b.logLength() + 1
 		b.store.Set(logLengthKey, codec.AppendUints(nil, entry.Number))

@@ -84,9 +84,9 @@ func (b *Block) setAside(r *peerRoutes) (aside uint64, callees []route.Queue) {
 		switch aside += p.received - p.done; {
 		case p.hold != ferryv1.Hold_HOLD_WORKER:
 		// A crowded block may have had no room for the worker's votes.
-		case b.isSwamped(b.worker(p.name.To)), b.settings.statesGrants() && b.isCrowded():
+		case b.isSwamped(b.worker(p.name.To)), b.isCrowded():
 			waiting[p.name.To] += p.received - p.done
-		case b.settings.statesGrants():
+		default:
 			atWorkers[p.name.To] = append(atWorkers[p.name.To], p)
 		}
 	}
@@ -170,7 +170,7 @@ func (b *Block) takeBacklog(r *peerRoutes, taken []arrival) {
 			continue
 		}
 		reason := taken[i].reason
-		spent := b.settings.statesGrants() && (reason == contract.Expired || reason == contract.Stalled)
+		spent := reason == contract.Expired || reason == contract.Stalled
 		(*heard)[0].count(spent)
 		if taken[i].reason == contract.Pending {
 			(*heard)[0].deferred = true

@@ -58,9 +58,6 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 	legs, _ := txn.DecodeLegs(op.Body) // The operation is valid.
 	d := &deal{}
 	d.Source, d.DeadlineMs, d.Terms = b.ownPair(op.Service).From, b.deadlineOf(op, t), string(op.Terms)
-	if !b.settings.features().Has(d.Needs()) {
-		return call, refuse(event.Unsupported, "a deal's terms need rules %d", txn.DealTermsRules)
-	}
 	salts := make([][]byte, len(legs))
 	for i, leg := range legs {
 		d.Legs = append(d.Legs, route.LegEntry{To: leg.To, Lane: leg.Lane})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
@@ -167,17 +168,17 @@ func TestD7NoLegCommitsUnlessAllWereShownTheSameTerms(t *testing.T) {
 // A leg that voted would later ask the older ledger about the deal, and be frozen for the form of its question.
 func TestD7ALyingSourceGetsNoTermsPastALedgerUnderRules6(t *testing.T) {
 	for _, last := range []string{"S", ""} {
-		f := newDealing(t, brokertest.Terms(), 2, 6)
+		f := newDealing(t, brokertest.Terms(), 2)
+		takeForRules6(f.legs[1], f.legs[0])
 		f.forgeDeal("S", last)
 		f.read(f.legs[0], "prepare:S1 abort:S1")
-		f.read(f.legs[1], map[string]string{"": "prepare:1 abort:1"}[last])
+		f.read(f.legs[1], "prepare:"+last+"1 abort:"+last+"1")
 	}
 }
 
 func TestR26TermsWaitUntilEveryLedgerHasUpgraded(t *testing.T) {
-	f, op := newDealing(t, brokertest.Terms(), 2, 6, 6, 6), dealOn("S", "termed", "a/termed", "b/termed")
-	f.equal(f.source.Step(f.source.Sign("gateway", op)).Errors[0] != nil, true)
-	f = newDealing(t, brokertest.Terms(), 2, 6)
+	f, op := newDealing(t, brokertest.Terms(), 2, 7), dealOn("S", "termed", "a/termed", "b/termed")
+	takeForRules6(f.legs[1], f.source, f.legs[0])
 	f.wait(time.Hour)
 	refusal := f.source.Do(op)[0]
 	f.equal([]any{refusal.Code, strings.HasSuffix(refusal.Detail, "needs rules 7")}, []any{event.Unsupported, true})
@@ -188,9 +189,9 @@ func TestR26TermsWaitUntilEveryLedgerHasUpgraded(t *testing.T) {
 	f.ended(contract.Executed, "")
 }
 
-func TestD7AHandlerGivesTermsOnlyToADealUnderRules7(t *testing.T) {
+func TestD7AHandlerGivesTermsOnlyToADeal(t *testing.T) {
 	legs := []contract.Leg{{To: txn.AddressOf("a/echo")}, {To: txn.AddressOf("b/echo")}}
-	for rules, want := range map[uint32]string{6: "invalid_request unsupported", 7: "invalid_request S"} {
+	for _, rules := range []uint32{broker.OldestRules, broker.NewestRules} {
 		sender := contract.Contract{Invoke: func(ctx contract.Context, _ contract.Invocation) error {
 			_, first := ctx.Send(contract.Request{To: legs[0].To, Terms: []byte("S")})
 			call, err := ctx.Send(contract.Request{Legs: legs, Terms: []byte("S")})
@@ -204,6 +205,6 @@ func TestD7AHandlerGivesTermsOnlyToADealUnderRules7(t *testing.T) {
 			brokertest.Spec{Name: "s", Rules: rules, Services: map[string]contract.Contract{"app": sender}})
 		f.all[2].Do(dealOn("", "echo", "a/echo", "b/echo")) // It has the peers greeted.
 		f.rounds(4, f.all...)
-		f.equal(f.all[2].Do(txn.Op{Kind: txn.Invoke, Service: "app", Key: "k"})[0].Detail, want)
+		f.equal(f.all[2].Do(txn.Op{Kind: txn.Invoke, Service: "app", Key: "k"})[0].Detail, "invalid_request S")
 	}
 }

@@ -215,9 +215,6 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		if (m.Parcel != nil || m.Kind == route.Release) && !b.settings.hasDocuments() {
-			return codec.ErrMalformed
-		}
 		var err error
 		switch m.Kind {
 		case route.Rotation:

@@ -60,8 +60,6 @@ func numberedDocumentKey(record byte, owner []byte, number uint64) []byte {
 	return new(keys).numbered(tagDocuments, append([]byte{record}, owner...), number)
 }
 
-func (s *settings) hasDocuments() bool { return s.versions.Rules >= document.Rules }
-
 func (s *settings) guardsDocuments() bool { return s.versions.Rules >= registry.GuardedRules }
 
 // book is the ledger's own record.
@@ -79,12 +77,10 @@ type book struct {
 
 func (s *state) book() *book {
 	if s.documents == nil {
-		if s.documents = new(book); s.settings.hasDocuments() {
-			r := codec.NewReader(s.reader.Get(documentKey(bookRecord, nil)))
-			*s.documents = book{r.Len() > 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), nil}
-			for r.Len() > 0 {
-				s.documents.rounds = append(s.documents.rounds, readRound(&r))
-			}
+		r := codec.NewReader(s.reader.Get(documentKey(bookRecord, nil)))
+		s.documents = &book{r.Len() > 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), nil}
+		for r.Len() > 0 {
+			s.documents.rounds = append(s.documents.rounds, readRound(&r))
 		}
 	}
 	return s.documents

@@ -184,8 +184,6 @@ func (h *handlerContext) unshown() document.Refs {
 func (h *handlerContext) refsOf(attachments []contract.Attachment) (refs document.Refs, err error) {
 	if len(attachments) == 0 {
 		return nil, nil
-	} else if !h.block.settings.hasDocuments() {
-		return nil, errors.New(codeUnsupported)
 	}
 	if refs, err = document.ParseRefs(attachments, func(a contract.Attachment) string { return a.ID }); err != nil {
 		return nil, errors.New(codeInvalidRequest)

@@ -215,7 +215,7 @@ func TestA2AGatewayThatWouldDropAttachmentsIsRefusedOnceItsServiceHasAny(t *test
 }
 
 func TestA2ALedgerUnderOlderRulesIsSentNoDocument(t *testing.T) {
-	all := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "port", Rules: document.Rules - 1},
+	all := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "port"},
 		brokertest.Spec{Name: "customs", Services: map[string]contract.Contract{"desk": {
 			Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) {
 				return nil, ctx.Attach(contract.Attachment{ID: bill.ID.String()})
@@ -223,11 +223,10 @@ func TestA2ALedgerUnderOlderRulesIsSentNoDocument(t *testing.T) {
 		}}}, brokertest.Spec{Name: "bank"})
 	o := offices{t, all, all[0], all[1]}
 	o.customs.Attaches = true
-	block := o.port.Step(o.port.Sign("gateway", attaching("k", "customs/echo", bill)))
-	if err := block.Errors[0]; !errors.Is(err, txn.ErrLaterRules) {
-		t.Fatalf("the older ledger answers a batch with attachments with %v", err)
-	}
-	o.port.Attaches = true // That is another session.
+	o.port.Attaches = true
+	o.customs.Do(attaching("greets", "port/echo"))
+	o.exchange()
+	takeForRules6(o.port, o.customs)
 	own := attaching("own", "bank/echo", bill)
 	own.Service = "desk"
 	o.customs.Do(own)

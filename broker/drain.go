@@ -7,10 +7,9 @@ import (
 
 // What waits in outboxes or on waitlists came in earlier blocks, so a block's own size does not bound it. The routes
 // therefore share one block's bytes of either (R9). Each may go over its part by one message.
-
-// A node keeps a segment in memory until a few seconds after its ack. So from drainRules on they share those bytes in
-// a second, however short the blocks. See journal/gray-shares.md.
-const drainRules = 7
+//
+// A node keeps a segment in memory until a few seconds after its ack. So they share those bytes in a second, however
+// short the blocks. See journal/gray-shares.md.
 
 // drain is what is left of those bytes.
 type drain struct{ left, routes, leastPart uint64 }
@@ -18,7 +17,7 @@ type drain struct{ left, routes, leastPart uint64 }
 // drainOf counts the routes that have a use for a part.
 func (b *Block) drainOf(routes iter.Seq[*peerRoutes], wants func(*peerRoutes) bool) drain {
 	d := drain{left: uint64(b.env.Bytes)}
-	if interval := b.env.Interval; b.settings.versions.Rules >= drainRules && interval < time.Second {
+	if interval := b.env.Interval; interval < time.Second {
 		d.left = d.left * uint64(max(1, interval.Milliseconds())) / 1000
 	}
 	for r := range routes {
@@ -34,9 +33,7 @@ func (b *Block) drainOf(routes iter.Seq[*peerRoutes], wants func(*peerRoutes) bo
 func (d *drain) part() uint64 { return max(d.leastPart, d.left/max(1, d.routes)) }
 
 // wouldOvershoot takes a route's size after one more message like its last. Large ones would double a small part.
-func (b *Block) wouldOvershoot(size, part uint64) bool {
-	return b.settings.versions.Rules >= drainRules && size > part+part/4
-}
+func wouldOvershoot(size, part uint64) bool { return size > part+part/4 }
 
 func (d *drain) spend(bytes uint64) {
 	d.left, d.routes = d.left-min(d.left, bytes), d.routes-min(d.routes, 1)

@@ -101,7 +101,7 @@ func TestEndorsementsCountOnlyOnceTheAdminHasChosen(t *testing.T) {
 		}
 		c.equal(c.admitted() == nil, true)
 		c.b.Admin(twoOf("a", "x"))
-		c.equal(c.admitted() != nil, rules >= registry.EndorserRules)
+		c.equal(c.admitted() != nil, true)
 	}
 }
 

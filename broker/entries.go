@@ -203,17 +203,15 @@ type entries struct {
 	members loadedList[*member.Record]
 }
 
-// saveRegistry may put relays and members in another order. The first save under entryRules moves the lists apart.
+// saveRegistry may put relays and members in another order. A lift from before entryRules moves the lists apart.
 func saveRegistry(store kv.Store, stored entries, next registry.Registry) {
 	var indexes []byte
-	if next.Versions.Rules >= entryRules {
-		peerEntries.save(store, stored.peers.entries, next.Peers)
-		relayEntries.save(store, stored.relays.entries, next.Relays)
-		memberEntries.save(store, stored.members.entries, next.Members)
-		next.Peers, next.Relays, next.Members = nil, nil, nil
-		for _, key := range [][]byte{peerEntries.indexKey(), relayEntries.indexKey(), memberEntries.indexKey()} {
-			indexes = codec.AppendBytes(indexes, store.Get(key))
-		}
+	peerEntries.save(store, stored.peers.entries, next.Peers)
+	relayEntries.save(store, stored.relays.entries, next.Relays)
+	memberEntries.save(store, stored.members.entries, next.Members)
+	next.Peers, next.Relays, next.Members = nil, nil, nil
+	for _, key := range [][]byte{peerEntries.indexKey(), relayEntries.indexKey(), memberEntries.indexKey()} {
+		indexes = codec.AppendBytes(indexes, store.Get(key))
 	}
 	encoded := next.Encode()
 	hash := sha256.New()

@@ -11,8 +11,6 @@ import (
 // A destination grants each peer an equal part of what it can decide in a second (R30). The source's block shows that
 // to its gateways, which take no more calls than would end in time at that rate. See journal/credit.md.
 const (
-	// grantRules is the first version that states grants.
-	grantRules = 7
 	// outputMemoryMs is how long a ledger remembers its peers and its output.
 	outputMemoryMs = 4000
 	// leastSharers leaves room for peers that begin to call at the same time.
@@ -20,8 +18,6 @@ const (
 	// Peers' calls get one part in so many of a block. The rest is for votes, and for the ledger's own calls.
 	grantedParts = 2
 )
-
-func (s *settings) statesGrants() bool { return s.versions.Rules >= grantRules }
 
 // output is what a ledger has lately got through. Each of its sums fades over outputMemoryMs.
 type output struct {
@@ -52,9 +48,6 @@ func (b *Block) isCrowded() bool { return b.fill() >= nearlyFullBlock || len(b.e
 
 // measureOutput follows the block's work. One that has heard from no peer and decided nothing leaves the record alone.
 func (b *Block) measureOutput() {
-	if !b.settings.statesGrants() {
-		return
-	}
 	g, o := &b.granting, &b.granting.output
 	if stored := b.store.Get(outputKey); stored != nil {
 		r := codec.NewReader(stored)
@@ -77,7 +70,7 @@ func (b *Block) measureOutput() {
 // grantFor is zero for a peer that is not calling. The rest share the blocks' capacity. But a peer whose calls have had
 // to wait shares what crowded blocks have really decided, so one that crowds them lowers no grant but its own.
 func (b *Block) grantFor(r *peerRoutes) route.Grant {
-	if !b.settings.statesGrants() || r.inbound.calls == 0 {
+	if r.inbound.calls == 0 {
 		return route.Grant{}
 	}
 	o := &b.granting.output
@@ -102,7 +95,7 @@ func (b *Block) reportGrant(r *peerRoutes) {
 
 // takeGrant takes a vetted delivery's word.
 func (b *Block) takeGrant(r *peerRoutes) {
-	if !b.settings.statesGrants() || b.intake.grant.Calls == 0 {
+	if b.intake.grant.Calls == 0 {
 		return
 	}
 	if b.backlogs.granted == nil {

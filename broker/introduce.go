@@ -21,7 +21,8 @@ const mostRaises = 100
 // firstFeatures are those of rules 5.
 const firstFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
 
-// features are what the ledger reads. A later one must wait for the rules that bring it.
+// features are what the ledger reads. A later one must wait for the rules that bring it. The block that leaves older
+// rules asks for theirs too, and tells its peers if they differ.
 func (s *settings) features() route.Features {
 	reads := firstFeatures | route.ReadsFullLegs
 	if s.versions.Rules >= txn.DealTermsRules {

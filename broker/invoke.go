@@ -7,9 +7,6 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// barredInvocationRules is the first version of the rules under which a withdrawal bars invocations too.
-const barredInvocationRules = 7
-
 // invocationsOf gives a name that no service has, so these keys are apart from those of calls.
 func invocationsOf(service string) string { return service + "/" }
 
@@ -44,7 +41,7 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		return refuse(event.Forgotten, "unknown: the key is older than the ledger's key window, and may have been used")
 	case b.postdated(&id):
 		return event.Result{Code: event.Postdated}
-	case b.settings.versions.Rules >= barredInvocationRules && b.isWithdrawn(op.Service, op.Key):
+	case b.isWithdrawn(op.Service, op.Key):
 		return refuse(event.Barred, "the key was withdrawn")
 	}
 	service := b.service(op.Service)

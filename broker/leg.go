@@ -38,7 +38,7 @@ type leg struct {
 	verdict contract.Reason
 	// These are the legs that have said so, this one included.
 	locks, doubts, sures, nevers route.LegSet
-	// wavers is like those, and is empty before waverRules. If it has this leg, so has doubts.
+	// wavers is like those. If it has this leg, so has doubts. spec/gone.pml is the model.
 	wavers route.LegSet
 	// inDoubt says that it has had to ask the others.
 	inDoubt, waived bool

@@ -19,7 +19,7 @@ func TestL1AnExecuteThatFindsNoLongPlaceGetsAnError(t *testing.T) {
 			return nil, err
 		},
 	}}
-	for rules := uint32(txn.LongRules); rules <= broker.NewestRules; rules++ {
+	for rules := uint32(broker.OldestRules); rules <= broker.NewestRules; rules++ {
 		both := brokertest.New(t, smallWindows(), brokertest.Spec{Name: "a", Services: services, Rules: rules},
 			brokertest.Spec{Name: "b", Services: services, Rules: rules})
 		f, places := &fixture{T: t, a: both[0], b: both[1]}, smallWindows().RouteCalls

@@ -183,11 +183,9 @@ func TestM1AChangeToAModuleIsCheckedWhole(t *testing.T) {
 	}
 }
 
-func TestM1OlderRulesAndOtherEnginesRefuseModules(t *testing.T) {
+func TestM1OtherEnginesRefuseModules(t *testing.T) {
 	stage := moduleChange(registry.ModuleChange{Stage: &registry.Module{Bytes: 1}})
-	f := newFixtureUnder(t, brokertest.Terms(), registry.ModuleRules-1)
-	f.refusedFor(f.a.Admin(stage), registry.ErrNotAChange.Error())
-	f = newFixture(t, brokertest.Terms())
+	f := newFixture(t, brokertest.Terms())
 	f.restart(f.a, nil)
 	f.refusedFor(f.a.Admin(stage), "cannot run WebAssembly modules")
 }

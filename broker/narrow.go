@@ -10,11 +10,8 @@ import (
 // such acks also keep falling behind, the link is the limit. The source then seals only what that moves, so the queue
 // is in the outboxes, where pairs take turns (R27). See journal/far-links.md.
 
-const (
-	narrowRules = 7
-	// A draft of bulkyDraft bytes takes long enough to cross a link for its order to matter.
-	bulkyDraft = 8 << 20
-)
+// A draft of bulkyDraft bytes takes long enough to cross a link for its order to matter.
+const bulkyDraft = 8 << 20
 
 // narrowness is what acks have shown of a route's link. It is zero while they keep up.
 type narrowness struct {
@@ -40,7 +37,7 @@ func (n *narrowness) read(r *codec.Reader) { *n = narrowness{r.Uint(), r.Uint(),
 // followLink revises what pace has made of the block's acks. before is the flight as the block found it.
 func (b *Block) followLink(r *peerRoutes, before *flight, blockMs uint64) {
 	f, last, nowMs := &r.flight, before.link, uint64(b.nowMs)
-	if b.settings.versions.Rules < narrowRules || r.landed.load == 0 {
+	if r.landed.load == 0 {
 		return
 	}
 	if f.link = (narrowness{}); r.landed.fill >= nearlyFullBlock || f.load == 0 && !last.limits {
@@ -84,7 +81,7 @@ func (b *Block) leftBehind(r *peerRoutes, tripMs uint64) (lateMs uint64, split b
 // putLightPairsFirst keeps the pairs that have little in a bulky draft from waiting while the rest crosses the link.
 func (b *Block) putLightPairsFirst(r *peerRoutes) {
 	d := r.draft
-	if d.size < bulkyDraft || b.settings.versions.Rules < narrowRules {
+	if d.size < bulkyDraft {
 		return
 	}
 	all, sizes := make([]outgoing, 0, d.messages), map[*pair]uint64{}

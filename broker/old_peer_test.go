@@ -25,3 +25,12 @@ func (f *fixture) greet(l *brokertest.Ledger) brokertest.Block {
 	l.Begun = (*broker.Block).GreetAgain
 	return l.Step()
 }
+
+// takeForRules6 has some ledgers, which have heard what a peer reads, believe that it is still under rules 6.
+func takeForRules6(peer *brokertest.Ledger, believers ...*brokertest.Ledger) {
+	for _, l := range believers {
+		l.Begun = func(b *broker.Block) { b.TakeForRules6(peer.Name) }
+		l.Step()
+		l.Begun = nil
+	}
+}

@@ -11,9 +11,6 @@ import (
 // Before rules 8 the ledger times every call that a gateway says is in hand, and begins the limit again when the call
 // changes hands. Nothing here runs under later rules. See journal/renewals.md.
 
-// forsakenRules is the first version of the rules that takes a call back from a copy that is not heard.
-const forsakenRules = 7
-
 // custody says who has a pair's first call.
 type custody struct {
 	// The calls up to handed are known to have been handed over in this round, and the first of them at handedMs.
@@ -134,7 +131,7 @@ func (b *Block) followCustody(p *pair) {
 // copy of a crew keeps its place though it is dead, and a live one cannot join while it has no free hand.
 func (b *Block) isForsaken(w *workerRecord, p *pair) bool {
 	service := b.service(p.name.To)
-	if b.settings.versions.Rules < forsakenRules || service == nil || !w.Has(p.custody.givenTo) {
+	if service == nil || !w.Has(p.custody.givenTo) {
 		return false
 	}
 	half, unheard := service.StallLimit()/2, b.env.Height-min(w.roll[p.custody.givenTo], b.env.Height)

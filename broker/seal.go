@@ -94,7 +94,7 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 	b.takeBack(r, b.putInOutbox)
 	maxMessages, maxBytes := b.intakeOf(r, left)
 	part, last := ownBytes+b.outboxes.part(), uint64(0)
-	for d.messages < maxMessages && d.size < min(maxBytes, part) && !b.wouldOvershoot(d.size+last, part) {
+	for d.messages < maxMessages && d.size < min(maxBytes, part) && !wouldOvershoot(d.size+last, part) {
 		p := b.nextUnsealed(r, d.load)
 		if p == nil {
 			break

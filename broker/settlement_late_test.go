@@ -166,10 +166,8 @@ func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
 		f := &fixture{T: t}
 		f.equal(loseTwoLegs(under(broker.NewestRules), true), nil)
 		f.equal(loseTwoLegs(under(broker.NewestRules), false), nil)
-		f.equal(loseTwoLegs(under(registry.MendedRules), false), nil)
-		if loseTwoLegs(under(registry.MendedRules), true) == nil {
-			t.Error("under rules 6 the deal is not split, so the test misses the fault")
-		}
+		f.equal(loseTwoLegs(under(broker.OldestRules), true), nil)
+		f.equal(loseTwoLegs(under(broker.OldestRules), false), nil)
 	})
 }
 
@@ -378,7 +376,7 @@ func followARolledBackSource(f *dealing, upgrades bool) {
 	f.equal(endAt(slow), "undone")
 }
 
-// To the slow leg this looks like loseTwoLegs under rules 6, and it must end the other way.
+// To the slow leg this looks like loseTwoLegs among legs that never waver, and it must end the other way.
 func TestR29ALiarsNeverDoesNotOutweighALateSureAfterASettlement(t *testing.T) {
 	underEachRules(t, func(t *testing.T, rules uint32) {
 		f := dealUnder(t, rules, 4)

@@ -49,7 +49,7 @@ func (b *Block) giveUpTheGone(l *leg) {
 		if !gone.Has(i) {
 			continue
 		}
-		if b.settings.legsWaver() && !l.doubts.Has(l.own) && !l.sures.Has(i) {
+		if !l.doubts.Has(l.own) && !l.sures.Has(i) {
 			l.wavers.Add(l.own)
 		}
 		b.hearLeg(l, i, route.SaysNever)

@@ -3,7 +3,7 @@ package broker_test
 import (
 	"testing"
 
-	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -11,11 +11,8 @@ import (
 )
 
 func TestR17ABatchThatNeedsLaterRulesIsNeitherAdmittedNorRun(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), txn.DealTermsRules-1)
-	deal := f.long(1)[0]
-	deal.SetLegs([]contract.Leg{{To: appOf("a")}, {To: appOf("c")}})
-	deal.Terms = []byte("price")
-	raw := f.b.Sign("gateway", deal)
+	f := newFixtureUnder(t, brokertest.Terms(), broker.OldestRules)
+	raw := f.b.Sign("gateway", txn.Op{Kind: txn.Withdraw, Service: "app", Key: "k", Body: []byte("a")})
 	f.equal(f.pool().Admit(raw).Admission, mempool.Gap)
 	tx, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: "b"}, raw)
 	f.equal(err, nil)

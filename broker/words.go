@@ -23,11 +23,6 @@ func (b *Block) say(ledger string, about *route.Manifest, word *route.DealWord) 
 // owesResults reports whether the peer has yet to ack a full window of results and words.
 func (r *peerRoutes) owesResults() bool { return r.inbound.resultBytes > r.peer.Accept.RouteBytes }
 
-// waverRules is the first version in which a leg says route.SaysWaver. spec/gone.pml is the model.
-const waverRules = 7
-
-func (s *settings) legsWaver() bool { return s.versions.Rules >= waverRules }
-
 // stance is all that a leg has to tell the others.
 func (l *leg) stance() (stance route.Stance) {
 	switch {
@@ -111,7 +106,7 @@ func (b *Block) hearLeg(l *leg, speaker int, stance route.Stance) {
 		l.doubts.Add(l.own)
 	case stance&route.SaysDoubt != 0:
 		l.doubts.Add(speaker)
-	case stance&route.SaysWaver != 0 && b.settings.legsWaver():
+	case stance&route.SaysWaver != 0:
 		l.wavers.Add(speaker)
 	}
 	if stance&route.SaysLocked != 0 {

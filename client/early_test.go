@@ -91,17 +91,13 @@ func TestACallIsOfferedBeforeAnyBlockHasItW7(t *testing.T) {
 	}
 }
 
-func TestOnlyAWorkerThatAsksUnderRulesThatAllowItIsOfferedEarlyW7(t *testing.T) {
-	for name, rules := range map[string]uint32{"a shared copy": 7, "rules 6": 6} {
-		t.Run(name, func(t *testing.T) {
-			d := startDiary(t, client.Worker{Shared: true, Early: rules == 6}, underRules(rules))
-			for i := range 20 {
-				payload := fmt.Sprint("wheat ", i)
-				if d.ends(d.send(payload), payload); !d.has("offer " + payload) {
-					t.Fatalf("%s was offered early", payload)
-				}
-			}
-		})
+func TestASharedCopyThatDoesNotAskIsNotOfferedEarlyW7(t *testing.T) {
+	d := startDiary(t, client.Worker{Shared: true}, underRules(7))
+	for i := range 20 {
+		payload := fmt.Sprint("wheat ", i)
+		if d.ends(d.send(payload), payload); !d.has("offer " + payload) {
+			t.Fatalf("%s was offered early", payload)
+		}
 	}
 }
 

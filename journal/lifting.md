@@ -49,3 +49,16 @@ Two tests had run under rules 2 unawares, because their genesis named none. One 
 Rules 3 did not record the rotations by which a peer's encryption key was proved. If a ledger leaves those rules while a peer's key is two rotations ahead of
 that peer's route, a faulty relay can still bring back the key between them, until another relay brings the newest again. No later rule can tell that state from one
 in which stolen keys announced a false path. The manual therefore has the admin wait until `doctor` finds no route behind.
+
+## Lifting to rules that have a fence
+
+Retiring rules 6 made rules 7 the target, and those are the first to fence a ledger with off-site blocks. Two things that `ferry admin upgrade` does were missing from a lift.
+A model found both by reading.
+
+- That command refuses a store which cannot keep a fence. A lift would have raised the rules all the same, and the ledger could then have signed nothing, on either release.
+  A node now probes its store before it writes its note, and exits if the probe fails.
+- An upgrade's own block is fenced. A lift's was not, since the state before it names the older rules.
+
+Three gates of rules 7 look dead and are not, because the block that leaves rules 6 is judged in part by the state before it, and 0.7.0 may run that block too.
+They are the block's time, the features that the ledger had named, and a Cosmos chain's check of transactions. The admin's commands keep theirs, since admins install first.
+So does all that asks what a peer reads: a peer on 0.7.0 may stay under rules 6 for as long as it likes.

@@ -37,9 +37,7 @@ func TestR17EachVersionOfTheRulesKeepsItsResults(t *testing.T) {
 				maps.Copy(told, later)
 			}
 		}
-		if rules >= txn.LongRules {
-			maps.Copy(told, faults)
-		}
+		maps.Copy(told, faults)
 		for _, name := range slices.Sorted(maps.Keys(told)) {
 			t.Run(fmt.Sprint(name, " ", rules), func(t *testing.T) {
 				switch got, want := play(t, rules, told[name]), pinned[name]; {

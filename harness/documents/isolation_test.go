@@ -17,7 +17,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/document"
 )
 
 func TestAVoteThatTheStoreCannotVouchForHoldsOnlyItsPair(t *testing.T) {
@@ -101,22 +100,6 @@ func TestAMemberThatHangsHoldsUpNoOthersDocuments(t *testing.T) {
 		}, 0, "")
 	}
 	w.Process("bank.node0").Kill()
-}
-
-func TestAVoteWithDocumentsUnderRulesThatHaveNoneFailsAlone(t *testing.T) {
-	t.Parallel()
-	w := start(t, func(_, customs *member) { customs.Rules = document.Rules - 1 })
-	w.work(false, func(offer *ferryv1.Offer) client.Vote {
-		if len(offer.Payload) == 0 {
-			return client.Vote{}
-		}
-		return client.Vote{Attachments: []*client.Attachment{{Id: document.ID{1}.String()}}}
-	})
-	status, err := w.port.Call(w.Ctx, client.Call{From: "echo", To: "customs/desk", Payload: []byte("terms")})
-	if w.Must(err); status.Reason != ferryv1.Reason_REASON_FAILED {
-		t.Fatalf("the call has ended as %v", status)
-	}
-	w.expectEnd(client.Call{From: "echo", To: "customs/desk"}, 0, "")
 }
 
 func TestAVoteThatTheStoreCannotVouchForCutsNoSlowVoteShort(t *testing.T) {

@@ -7,13 +7,11 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/ops/launch"
-	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // leaveOlderRules takes both ways of docs/operate/upgrades.md, from the programs of a release that ran such rules.
-func leaveOlderRules(t *testing.T) {
+func leaveOlderRules(t *testing.T, released string) {
 	t.Parallel()
-	released := testnet.BuildOldestRelease(t, "examples/trade/ferry-trade")
 	n := foundOn(t, released, func(file string) string {
 		return regexp.MustCompile(`rules = \d+`).ReplaceAllString(file, fmt.Sprint("rules = ", broker.OldestRules-1))
 	})
@@ -38,6 +36,15 @@ func leaveOlderRules(t *testing.T) {
 	n.raiseFrom(broker.OldestRules, "carrier")
 
 	load.finishOpenCalls()
+
+	t.Log("port, which has been their peer under the older rules, is lifted with a stop")
+	n.old.Expect("admin show port", 0, fmt.Sprint("in force rules ", broker.OldestRules-1))
+	n.restart(n.Operator, shutDown, "port.gateway0", "port.relay-0", "port.node0", "port.node1", "port.node2",
+		"port.node3")
+	n.awaitReady("port.node0", "port.node1", "port.node2", "port.node3", "port.gateway0")
+	load.settleSome()
+	n.raiseFrom(broker.OldestRules, "port")
+
 	load.stop()
 	load.review()
 	load.checkDestinations()

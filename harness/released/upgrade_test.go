@@ -30,7 +30,7 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
 	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
 	t.Run("serves under the newest rules", func(t *testing.T) { overlookItsGateway(t, released) })
-	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t) })
+	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
 	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })

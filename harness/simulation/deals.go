@@ -48,9 +48,6 @@ func (w *world) propose(key string) {
 	if op.SetLegs(legs); w.chance(0.3) {
 		op.Timeout = w.between(time.Millisecond, 4*time.Second).Truncate(time.Millisecond)
 	}
-	if source.finalized().Registry().InForce().Rules < txn.LongRules {
-		return // Its gateway would refuse the operation.
-	}
 	var attempt func()
 	patience := 6
 	attempt = func() {

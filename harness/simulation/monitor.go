@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -310,7 +309,7 @@ func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 func (m *monitor) excuseOutage(l *ledger, b *block) {
 	parent := l.chain[b.env.Height-1]
 	lostMs := b.env.Time.UnixMilli() - parent.env.Time.UnixMilli() - l.interval.Milliseconds()
-	if lostMs <= 5000 || b.view.Registry().InForce().Rules < registry.MendedRules {
+	if lostMs <= 5000 {
 		return
 	}
 	held, _ := parent.view.Held("", 1000)
@@ -334,7 +333,7 @@ func (m *monitor) stalls(l *ledger, b *block) {
 		m.seen[status.GetHold().String()]++
 		p, index, renewals := m.pair(parsePair(status.GetPair())), status.GetInbound()+1, status.GetRenewals()
 		if status.GetHold() == ferryv1.Hold_HOLD_UNACKED && renewals > p.renewals && renewals <= 3 {
-			p.mayRestart = b.view.Registry().InForce().Rules >= registry.MendedRules
+			p.mayRestart = true
 		}
 		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
 			continue

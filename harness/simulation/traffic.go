@@ -114,8 +114,7 @@ func (t *traffic) start(pair contract.Pair, previous string) string {
 	if t.chance(0.4) {
 		timeout = t.between(time.Millisecond, 4*time.Second).Truncate(time.Millisecond)
 	}
-	long := t.defers() && pair.To.Service != workerService && t.chance(0.4) &&
-		c.source.finalized().Registry().InForce().Rules >= txn.LongRules
+	long := t.defers() && pair.To.Service != workerService && t.chance(0.4)
 	if long {
 		spec.Behaviour |= app.Defer
 	}

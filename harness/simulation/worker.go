@@ -53,7 +53,7 @@ const workDigestBytes = 8
 func (t *traffic) desk(l *ledger) *desk {
 	if t.desks[l.name] == nil {
 		t.desks[l.name] = &desk{taken: map[uint64]bool{}, copies: []*worker{{ledger: l}}}
-		if l.finalized().Registry().InForce().Rules >= txn.WorkRules && t.chance(0.5) {
+		if t.chance(0.5) {
 			t.desks[l.name].reserved = map[reservation]uint64{}
 		}
 	}
@@ -237,7 +237,7 @@ func (w *worker) vote(d *desk, pair contract.Pair) {
 
 // mayKeep has a copy now and then keep a pair, and mostly give away its lots too.
 func (w *worker) mayKeep(d *desk, pair contract.Pair, round, through uint64) {
-	if w.finalized().Registry().InForce().Rules < txn.KeepRules || !w.chance(0.1) {
+	if !w.chance(0.1) {
 		return
 	}
 	w.unanswered++

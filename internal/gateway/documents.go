@@ -22,11 +22,6 @@ type forDocuments struct {
 }
 
 func (g forDocuments) Registered(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
-	if g.access.Load().rules < document.Rules {
-		if failure := g.levelNow(ctx); failure != nil { // The app may have seen the upgrade at another gateway.
-			return nil, failure
-		}
-	}
 	return g.registered(ctx, name)
 }
 

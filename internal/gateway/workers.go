@@ -2,15 +2,12 @@ package gateway
 
 import (
 	"context"
-	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -23,17 +20,7 @@ func (g *gateway) Offers(
 
 // Vote implements the API.
 func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
-	if g.access.Load().rules < document.Rules && slices.ContainsFunc(req.Ballots, namesDocuments) {
-		// Such a vote fails its call, but the worker may have seen the upgrade at another gateway.
-		if failure := g.levelNow(ctx); failure != nil {
-			return nil, cause.Error(failure)
-		}
-	}
 	return g.offers.Vote(ctx, req, quota.UploadOf(ctx).Began)
-}
-
-func namesDocuments(ballot *ferryv1.Ballot) bool {
-	return slices.ContainsFunc(ballot.Votes, func(vote *ferryv1.Vote) bool { return len(vote.Attachments) > 0 })
 }
 
 // Applied implements the API.

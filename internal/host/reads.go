@@ -15,7 +15,6 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -293,9 +292,8 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 			response.Crew = append(response.Crew, uint64(kept.Shift))
 			response.Kept = append(response.Kept, &ferryv1.Pair{From: kept.Peer.String(), Lane: uint32(kept.Lane)})
 		}
-		if timeMs := r.block.GetTimeUnixMs(); r.Registry().InForce().Rules >= txn.WorkRules {
-			response.AheadMs = timeMs - r.ClockMs(timeMs)
-		}
+		timeMs := r.block.GetTimeUnixMs()
+		response.AheadMs = timeMs - r.ClockMs(timeMs)
 		size, prepared := 0, 0
 		for i, asked := range request.GetPairs() {
 			if i == prepared {

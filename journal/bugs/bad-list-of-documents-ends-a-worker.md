@@ -9,4 +9,4 @@ Completions and cancels have no order, so after a failure they all go again.
 
 **Later.** Under rules 6, which have no documents, a vote that named one still ended its worker. The gateway now casts it as a result that is too large, which fails its call. It first asks whether the ledger has been upgraded meanwhile.
 
-**Tests.** `TestAVoteWithABadListOfDocumentsFailsAlone`, `TestAVoteWithDocumentsUnderRulesThatHaveNoneFailsAlone` and `TestACompletionThatTheLedgerRefusesHoldsUpNoOther`.
+**Tests.** `TestAVoteWithABadListOfDocumentsFailsAlone` and `TestACompletionThatTheLedgerRefusesHoldsUpNoOther`.

@@ -13,9 +13,6 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
-// plannedRules are the first under which a planned upgrade counts as work.
-const plannedRules = 6
-
 var errRotate = errors.New("this ledger's validators change through staking, and its trust root follows them")
 
 // EndBlock runs one block of the broker, unless there is nothing for it to do.
@@ -58,8 +55,8 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	queued := q.number(bytesKey) > 0 || q.Has([]byte(proposalKey))
 	alarmMs := view.AlarmMs()
 	due := view.Due() || alarmMs != 0 && alarmMs <= ctx.BlockTime().UnixMilli()
-	// Only blocks bring the ledger to an upgrade. A build without rules 6 has stopped where this first holds.
-	planned := view.Registry().Upgrade != nil && view.Registry().At(height).Rules >= plannedRules
+	// Only blocks bring the ledger to an upgrade.
+	planned := view.Registry().Upgrade != nil
 	if !params.EmptyBlocks && height > 1 && !queued && !due && !planned && !rotated && rotation == nil {
 		return nil, nil
 	}

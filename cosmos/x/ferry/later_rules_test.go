@@ -7,7 +7,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -16,13 +16,11 @@ import (
 // R17: the gas that a transaction used is in the next header.
 func TestAFormOfLaterRulesCostsWhatAMalformedOneDoes(t *testing.T) {
 	world := ledgertest.NewWorld("peer")
-	world.Genesis.Versions.Rules = txn.DealTermsRules - 1
+	world.Genesis.Versions.Rules = broker.OldestRules
 	f := fixtureOf(t, world)
-	deal := ledgertest.Send("peer", "echo", "a", nil)
-	deal.SetLegs([]contract.Leg{{To: deal.Peer}, {To: txn.AddressOf("other/echo")}})
-	deal.Terms = []byte("price")
-	must(t, deal.Validate())
-	batch := txn.Batch{Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Ops: []txn.Op{deal}}
+	withdrawal := txn.Op{Kind: txn.Withdraw, Service: "echo", Key: "a", Body: []byte("peer")}
+	must(t, withdrawal.Validate())
+	batch := txn.Batch{Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Ops: []txn.Op{withdrawal}}
 	later := batch.Sign(txn.Target{Network: world.Network, Ledger: world.Ledger}, world.Gateway)
 	gasOf := func(raw []byte) uint64 {
 		tx, err := f.TxDecode(f.submit(raw))

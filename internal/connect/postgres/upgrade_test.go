@@ -87,7 +87,7 @@ func TestAnUpgradeInTheMiddleOfAReplayFinishesItFirst(t *testing.T) {
 func upgradeInAReplay(t *testing.T, steps int) {
 	t.Parallel()
 	plan := ledger("south")
-	plan.Rules = 6
+	plan.Rules = testnet.LastRules
 	b := &bank{Net: testnet.Start(t, ledger("north"), plan), name: "south"}
 	b.use(pgtest.New(t))
 	b.installReleasedSchema(b.server.Database(), steps)

@@ -161,7 +161,7 @@ func (x *execution) blockTime(stamp time.Time) time.Time {
 	if g := x.cfg.generation; g.BeginsAt(x.draft.Height()) {
 		afterMs = max(afterMs, g.VouchedMs)
 	}
-	view := x.broker.View(x.draft)
+	view := x.broker.View(x.draft) // The block that leaves older rules is timed by those.
 	if passed := x.riders.passed; passed != nil && view.Registry().InForce().Rules >= passedRules {
 		return view.BlockTimeWithin(afterMs+1, stamp, x.pace.Interval(), *passed)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -14,7 +15,13 @@ func (c *Config) Fence(rules uint32) offsite.Grade {
 	return offsite.GradeOf(c.History.Archive, c.History.OffSite, rules)
 }
 
-func (c *chain) noteFence(rules uint32) { c.fence = c.cfg.Fence(rules) }
+// noteFence fences a lift's own block, as it does that of any other upgrade.
+func (c *chain) noteFence(rules uint32) {
+	if c.lifted > c.height() {
+		rules = max(rules, broker.OldestRules)
+	}
+	c.fence = c.cfg.Fence(rules)
+}
 
 const needsBucket = "its ledger is off loopback, so it needs off-site blocks in a bucket: run `ferry admin archive " +
 	"LEDGER BUCKET`, or before block 1 set `archive` and `off_site = true` in the network file"

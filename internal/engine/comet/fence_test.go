@@ -17,7 +17,11 @@ import (
 
 // giveArchive gives a node one in a directory.
 func giveArchive(t *testing.T, cfg *comet.Config, dir string, offSite bool) {
-	place := archive.Config{Dir: dir, Network: cfg.Network, Ledger: cfg.Ledger, Key: cfg.Key}
+	giveArchiveAt(t, cfg, archive.Config{Dir: dir}, offSite)
+}
+
+func giveArchiveAt(t *testing.T, cfg *comet.Config, place archive.Config, offSite bool) {
+	place.Network, place.Ledger, place.Key = cfg.Network, cfg.Ledger, cfg.Key
 	for _, node := range cfg.Nodes {
 		place.Nodes = append(place.Nodes, node.Key)
 	}
@@ -25,7 +29,7 @@ func giveArchive(t *testing.T, cfg *comet.Config, dir string, offSite bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg.History.Archive, cfg.History.Place, cfg.History.OffSite = opened, dir, offSite
+	cfg.History.Archive, cfg.History.Place, cfg.History.OffSite = opened, place.Dir, offSite
 }
 
 func TestAPowerCutDuringAMoveHaltsNoLedger(t *testing.T) {

@@ -1,11 +1,13 @@
 package comet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/storage/files"
@@ -18,6 +20,8 @@ import (
 //
 // A lock is no obstacle, since votes name a block's transactions and not its result. No two results are attested,
 // since each node's watermark lets it sign only one. See journal/lifting.md.
+
+const liftsProbeWait = 30 * time.Second
 
 // liftNote names a lift. An earlier release may have agreed to lift the same block, to other rules.
 func liftNote(height int64) string { return fmt.Sprintln(height, broker.OldestRules) }
@@ -100,6 +104,9 @@ func (n *node) lift() error {
 	if !n.awaitsLift() || n.unlifted() != "" {
 		return nil
 	}
+	if err := n.checkLiftsFence(); err != nil {
+		return err
+	}
 	height := n.ballot.height
 	if err := files.Replace(n.cfg.Disk, n.cfg.liftFile(), []byte(liftNote(height))); err != nil {
 		return fmt.Errorf("record the lift: %w", err)
@@ -109,6 +116,21 @@ func (n *node) lift() error {
 	n.ballot.close(hash{})
 	n.stopBackfill()
 	return n.resume()
+}
+
+// checkLiftsFence keeps a ledger out of rules under which it could sign nothing, since versions only rise.
+func (n *node) checkLiftsFence() error {
+	if !n.cfg.Fence(broker.OldestRules).IsFenced() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, liftsProbeWait)
+	defer cancel()
+	if err := n.cfg.History.Archive.Fences(ctx); err != nil {
+		return fmt.Errorf("%s stays under its older rules, since rules %d fence it, and its archive has not passed "+
+			"the probe: %w; start again once it would pass, or run the earlier release and move the archive",
+			n.cfg.Ledger, broker.OldestRules, err)
+	}
+	return nil
 }
 
 // fatal is the ballot's, with the reason why a ledger's only node does not lift it.

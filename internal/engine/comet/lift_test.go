@@ -3,6 +3,8 @@ package comet_test
 import (
 	"bytes"
 	"errors"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +13,9 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -23,12 +27,15 @@ type older struct {
 }
 
 // stoppedOlder returns one whose nodes are stopped, and have never met.
-func stoppedOlder(t *testing.T) *older {
+func stoppedOlder(t *testing.T, edits ...func(*comet.Config)) *older {
 	o, apart := new(older), true
 	o.switchboard = newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		cfg.Genesis.Versions.Rules = broker.OldestRules - 1
 		if apart {
 			cfg.BlockSteps += node
+		}
+		for _, edit := range edits {
+			edit(cfg)
 		}
 		o.waiting[node].Store("")
 		cfg.Waiting = func(reason string) { o.waiting[node].Store(reason) }
@@ -62,6 +69,54 @@ func TestR17NoNodeLiftsItsLedgerBesideOneOfAnEarlierRelease(t *testing.T) {
 	})
 	o.awaitReason("start bank.node3 on this release", 0, 1, 2)
 	o.heal()
+	o.audit(0, o.save(0))
+}
+
+func TestR17TheBlockThatLiftsALedgerIsFenced(t *testing.T) {
+	dir := t.TempDir()
+	o := stoppedOlder(t, func(cfg *comet.Config) { giveArchive(t, cfg, dir, true) })
+	o.drop(func(p *comet.Packet) bool {
+		if p.Kind() == "signature" && p.Height() == 1 {
+			if gates, _ := filepath.Glob(filepath.Join(dir, "*", "f*", "v*")); len(gates) == 0 {
+				t.Errorf("node %d has signed the lift with no gate", p.From)
+			}
+		}
+		return false
+	})
+	o.start(o.all()...)
+	o.audit(0, o.save(0))
+}
+
+func TestR17NoNodeLiftsItsLedgerToAFenceThatItsStoreCannotKeep(t *testing.T) {
+	var heeds atomic.Bool
+	bucket, err := buckettest.StartBehind(t.TempDir(), "127.0.0.1:0", func(bucket http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !heeds.Load() {
+				r.Header.Del("If-None-Match")
+			}
+			bucket.ServeHTTP(w, r)
+		})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(bucket.Close)
+	buckettest.UseCredentials()
+	address, _ := url.Parse(bucket.URL)
+	o := stoppedOlder(t, func(cfg *comet.Config) { giveArchiveAt(t, cfg, archive.Config{Bucket: address}, true) })
+	o.start(o.all()...)
+	ended := func(node int) bool { return o.ended[node].Load() }
+	o.until("a node exits", func() bool { return slices.ContainsFunc(o.all(), ended) })
+	for _, node := range o.all() {
+		if hasEnded, err := ended(node), o.tryStop(node); hasEnded && !errors.Is(err, archive.ErrUnfit) {
+			t.Errorf("node %d ended with %v", node, err)
+		}
+	}
+	if strings.Contains(o.log.String(), "lifting the ledger") {
+		t.Fatal("a node lifted it")
+	}
+	heeds.Store(true)
+	o.start(o.all()...)
 	o.audit(0, o.save(0))
 }
 
@@ -130,7 +185,7 @@ func TestR17NoNodeLiftsABlockThatOverAThirdHaveRun(t *testing.T) {
 	if strings.Count(o.log.String(), "lifting the ledger") > lifts {
 		t.Error("a node lifted it")
 	}
-	openbug.Shows(t, "A ledger under rules 5 or older needs its earlier release once more if its nodes were killed",
+	openbug.Shows(t, "A ledger under rules 6 or older needs its earlier release once more if its nodes were killed",
 		errors.New(o.waiting[0].Load().(string)))
 }
 

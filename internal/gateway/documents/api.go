@@ -20,15 +20,12 @@ import (
 // A read waits for arrivalWait if its document is on its way.
 const arrivalWait, arrivalPoll = 5 * time.Second, 200 * time.Millisecond
 
-// serviceOf resolves a request's service, on a ledger that can have documents.
+// serviceOf resolves a request's service, on a gateway that has a store.
 func (k *Keeper) serviceOf(ctx context.Context, name string) (string, error) {
 	service, failure := k.gateway.Registered(ctx, name)
 	switch {
 	case failure != nil:
 		return "", failed(failure)
-	case k.gateway.Registry().InForce().Rules < document.Rules:
-		return "", invalid("documents need rules %d: ask the admin of %s to run `ferry admin upgrade`", document.Rules,
-			k.Ledger)
 	case k.store == nil:
 		return "", invalid("%s", k.noStore())
 	}

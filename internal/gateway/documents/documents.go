@@ -181,29 +181,28 @@ func (k *Keeper) Run(ctx context.Context) {
 	})
 	var known *registry.Registry
 	for next, erasures := uint64(1), uint64(0); ; {
-		if current := k.gateway.Registry(); current.InForce().Rules >= document.Rules {
-			res, err := k.read(ctx, &ledgerv1.DocumentsRequest{WantsFrom: next})
-			if err != nil {
-				if !wake.Sleep(ctx, time.Second) {
-					return
-				}
-				continue
+		current := k.gateway.Registry()
+		res, err := k.read(ctx, &ledgerv1.DocumentsRequest{WantsFrom: next})
+		if err != nil {
+			if !wake.Sleep(ctx, time.Second) {
+				return
 			}
-			if res.InUse && k.store != nil {
-				begin()
-			}
-			if res.LastErasure != erasures || current != known {
-				wake.Raise(k.chores)
-			}
-			if res.LastErasure != erasures {
-				wake.Raise(k.erasures)
-			}
-			for _, want := range res.Wants {
-				k.meet(ctx, &tasks, want)
-			}
-			if next, erasures, known = res.NextWant, res.LastErasure, current; res.MoreWants {
-				continue
-			}
+			continue
+		}
+		if res.InUse && k.store != nil {
+			begin()
+		}
+		if res.LastErasure != erasures || current != known {
+			wake.Raise(k.chores)
+		}
+		if res.LastErasure != erasures {
+			wake.Raise(k.erasures)
+		}
+		for _, want := range res.Wants {
+			k.meet(ctx, &tasks, want)
+		}
+		if next, erasures, known = res.NextWant, res.LastErasure, current; res.MoreWants {
+			continue
 		}
 		select {
 		case <-k.news:

@@ -69,13 +69,8 @@ func (in *incoming) expire(since time.Time) {
 	}
 }
 
-// listen takes in the service's incoming calls, from when the ledger's rules allow early offers until ctx ends.
+// listen takes in the service's incoming calls until ctx ends.
 func (s *stream) listen(ctx context.Context) error {
-	for height := s.feed.Height(); s.gateway.Rules() < txn.EarlyRules; height = s.feed.Height() {
-		if _, err := s.feed.Await(ctx, height+1); err != nil {
-			return err
-		}
-	}
 	s.gateway.Incoming(ctx, s.service, s.noteIncoming)
 	return ctx.Err()
 }

@@ -53,7 +53,7 @@ func (o *offering) usualRun(service string, took time.Duration) time.Duration {
 func (s *stream) keeping(now time.Time) (ops []txn.Op) {
 	c, d := s.crew, s.desk
 	inHand := d.inHand()
-	if s.gateway.Rules() < txn.KeepRules || len(inHand) < d.hands() || len(c.lots) == 0 || c.asking ||
+	if len(inHand) < d.hands() || len(c.lots) == 0 || c.asking ||
 		c.readAt < c.askedIn || !c.bench.since.IsZero() || d.isSilent(now) {
 		return nil
 	}

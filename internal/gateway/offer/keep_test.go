@@ -8,15 +8,10 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// underKeepRules is a gateway whose ledger lets copies keep pairs.
-type underKeepRules struct{ Gateway }
-
-func (underKeepRules) Rules() uint32 { return txn.KeepRules }
-
 // slowCopy has had a call in its one hand for two seconds, and gives signs of life.
 func slowCopy(t *testing.T) (*roster, time.Time) {
 	r, began := besideTheDead(t, 1, true), time.Now()
-	r.gateway, r.crew.settledAt = underKeepRules{r.gateway}, began.Add(-time.Minute)
+	r.crew.settledAt = began.Add(-time.Minute)
 	r.handOut(r.waiting, began)
 	now := began.Add(2 * leastHang)
 	r.desk.heardAt = now

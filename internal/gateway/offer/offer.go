@@ -62,9 +62,6 @@ func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed
 	return srv
 }
 
-// mended reports whether the ledger takes a Renew.
-func (srv *Server) mended() bool { return srv.gateway.Rules() >= registry.MendedRules }
-
 func (srv *Server) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {
 	_, replies := srv.gateway.Submit(ctx, entries)
 	return replies()

@@ -12,7 +12,7 @@ import (
 
 func (srv *Server) timesCalls() bool { return srv.gateway.Rules() >= registry.GuardedRules }
 
-func (s *stream) givesBack() bool { return s.mended() && !s.timesCalls() }
+func (s *stream) givesBack() bool { return !s.timesCalls() }
 
 // replacing gives back the calls of a lone copy's last stream.
 func (s *stream) replacing() []txn.Op {

@@ -15,9 +15,7 @@ import (
 // isGuess reports whether the run's time says nothing of its first call's.
 func (d *desk) isGuess(h *handed) bool { return d.maxRun == 0 && len(h.open) > 1 }
 
-func (s *stream) mayRecall(h *handed) bool {
-	return s.desk.isGuess(h) && !s.shift.bidding() && s.mended()
-}
+func (s *stream) mayRecall(h *handed) bool { return s.desk.isGuess(h) && !s.shift.bidding() }
 
 // recalls returns the operations for the runs whose time is up.
 func (s *stream) recalls(now time.Time) (ops []txn.Op) {

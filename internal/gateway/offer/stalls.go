@@ -168,7 +168,7 @@ func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) []txn.Op {
 	// This stream cannot time its worker, so the ledger's limit must begin again.
 	waited := time.Duration(s.notedMs-status.HeldSinceUnixMs) * time.Millisecond
 	late := status.Hold == ferryv1.Hold_HOLD_WORKER && waited > time.Duration(patience(s.limits))*s.limits.Interval
-	if late && status.Renewals < txn.MaxRenewals && s.mended() {
+	if late && status.Renewals < txn.MaxRenewals {
 		ops = append(ops, s.renewal(o, status.Inbound+1))
 	}
 	return ops

@@ -145,7 +145,7 @@ func (srv *Server) Offers(ctx context.Context, req *ferryv1.OffersRequest, wire 
 	case len(req.Outlived) > int(req.Concurrency):
 		return cause.InvalidError("outlived has at most as many runs as concurrency")
 	}
-	clears, failure := srv.clearsOf(service.Name, req.Outlived)
+	clears, failure := clearsOf(service.Name, req.Outlived)
 	if failure != nil {
 		return cause.Error(failure)
 	}

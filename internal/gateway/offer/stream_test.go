@@ -24,7 +24,7 @@ func (aheadOfFeed) Service(string) *registry.Service { return nil }
 func (aheadOfFeed) Revoked(context.Context) error    { return nil }
 func (aheadOfFeed) MaxOpBytes() int                  { return 1 << 20 }
 func (aheadOfFeed) LatelyStrained() bool             { return false }
-func (aheadOfFeed) Rules() uint32                    { return registry.MendedRules }
+func (aheadOfFeed) Rules() uint32                    { return registry.OldestRules }
 
 func (aheadOfFeed) Inbox(
 	_ context.Context, _ uint64, req *ledgerv1.InboxRequest,

@@ -25,15 +25,14 @@ func unfinishedOf(req *ferryv1.OffersRequest) map[caller]*ferryv1.UnfinishedRun 
 }
 
 // clearsOf returns the operations that tell the ledger which calls have not crashed the worker.
-func (srv *Server) clearsOf(service string, outlived []*ferryv1.UnfinishedRun) (ops []txn.Op, _ *ferryv1.Failure) {
+func clearsOf(service string, outlived []*ferryv1.UnfinishedRun) (ops []txn.Op, _ *ferryv1.Failure) {
 	for _, run := range outlived {
 		e := submit.Entry{Op: callerOf(run.Pair).op(txn.Clear, service, run.Round)}
 		if e.Check(run.Pair.GetLane()); e.Failure != nil {
 			return nil, e.Failure
 		}
-		if e.Op.Index = run.Index; srv.gateway.Rules() >= txn.EarlyRules {
-			ops = append(ops, e.Op)
-		}
+		e.Op.Index = run.Index
+		ops = append(ops, e.Op)
 	}
 	return ops, nil
 }

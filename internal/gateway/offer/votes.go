@@ -39,13 +39,13 @@ func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, 
 
 // castOf leaves out a result that no transaction could hold, so that it fails its own call and not the request. A
 // reason for refusing keeps its start.
-func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.Failure) {
+func castOf(vote *ferryv1.Vote, maxBytes int) (txn.Cast, *ferryv1.Failure) {
 	if len(vote.Attachments) > 0 && (vote.Refuse || vote.Defer || vote.Prepare) {
 		return txn.Cast{}, cause.Invalid("vote for index %d: only one that executes its call has attachments",
 			vote.Index)
 	}
 	defers, prepares := txn.Defers, txn.Prepares
-	if vote.ReadsTerms && rules >= txn.DealTermsRules { // Under earlier rules no leg has terms.
+	if vote.ReadsTerms {
 		defers, prepares = txn.DefersOnTerms, txn.PreparesOnTerms
 	}
 	if vote.Defer {
@@ -66,8 +66,8 @@ func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.
 	if vote.Refuse {
 		cast.Answer = txn.Refuses
 	}
-	switch known := len(attachments) == 0 || rules >= document.Rules; {
-	case known && len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
+	switch {
+	case len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
 	case vote.Refuse:
 		if cast.Result = result[:min(len(result), limit.LeastPayloadBytes)]; utf8.Valid(result) {
 			cast.Result = bytes.ToValidUTF8(cast.Result, nil) // The cut may have split a character.
@@ -133,9 +133,9 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 	if onEarly.run != nil {
 		op.Kind = txn.EarlyBallot // That takes more room.
 	}
-	maxBytes, rules := srv.gateway.MaxOpBytes()-op.MaxSize(), srv.gateway.Rules()
+	maxBytes := srv.gateway.MaxOpBytes() - op.MaxSize()
 	for i, vote := range ballot.Votes {
-		if votes[i], failure = castOf(vote, maxBytes, rules); failure != nil {
+		if votes[i], failure = castOf(vote, maxBytes); failure != nil {
 			return failure
 		}
 	}

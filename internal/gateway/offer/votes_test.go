@@ -13,7 +13,7 @@ import (
 func TestAnOversizedRefusalKeepsItsStartUnaltered(t *testing.T) {
 	for _, part := range []string{"M\xfchle", "€"} {
 		reason := bytes.Repeat([]byte(part), limit.PayloadBytes)
-		cast, _ := castOf(&ferryv1.Vote{Refuse: true, Result: reason}, limit.PayloadBytes, txn.DealTermsRules)
+		cast, _ := castOf(&ferryv1.Vote{Refuse: true, Result: reason}, limit.PayloadBytes)
 		kept := cast.Result
 		if len(kept) == 0 || !bytes.HasPrefix(reason, kept) || utf8.Valid(kept) != utf8.Valid(reason) {
 			t.Errorf("repeats of %q became %q", part, kept)
@@ -21,10 +21,10 @@ func TestAnOversizedRefusalKeepsItsStartUnaltered(t *testing.T) {
 	}
 }
 
-func TestAWorkerThatReadsTermsCanVoteUnderEarlierRules(t *testing.T) {
-	for rules, want := range map[uint32]txn.Answer{6: txn.Prepares, 7: txn.PreparesOnTerms} {
-		if cast, _ := castOf(&ferryv1.Vote{Prepare: true, ReadsTerms: true}, 0, rules); cast.Answer != want {
-			t.Errorf("under rules %d the answer is %d, want %d", rules, cast.Answer, want)
+func TestAWorkerThatReadsTermsVotesOnThem(t *testing.T) {
+	for reads, want := range map[bool]txn.Answer{false: txn.Prepares, true: txn.PreparesOnTerms} {
+		if cast, _ := castOf(&ferryv1.Vote{Prepare: true, ReadsTerms: reads}, 0); cast.Answer != want {
+			t.Errorf("with ReadsTerms %v the answer is %d, want %d", reads, cast.Answer, want)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 // admins have approved its draft. See journal/bugs/one-admin-spreads-an-unapproved-record.md.
 
 func takesDrafts(r *registry.Registry, ledger string) bool {
-	return r.Need() > 1 && r.InForce().Rules >= registry.MendedRules || r.Succession(ledger).Present().Need > 0
+	return r.Need() > 1 || r.Succession(ledger).Present().Need > 0
 }
 
 // Publish is Apply for the ledger's own record, which key signs again once it has its consents. It also returns the

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -24,10 +23,6 @@ func (a *Admin) SetPace(ctx context.Context, plan registry.PacePlan) (uint64, er
 	current, err := a.Latest(ctx)
 	if err != nil {
 		return 0, err
-	}
-	if current.InForce().Rules < registry.PaceRules {
-		return 0, hint.Next(fmt.Errorf("a ledger's pace is fixed until it has rules %d", registry.PaceRules),
-			"run `ferry admin upgrade %s`", a.Ledger.Name)
 	}
 	now := a.PaceIn(current)
 	// The broker fills in the rest when it makes the change, which may be a day later.

@@ -220,7 +220,7 @@ func TestASettlementKeepsAResultsDocuments(t *testing.T) {
 	if len(omitted) != 2 || !strings.Contains(omitted[0], permit.Refs[0].ID.String()) {
 		t.Errorf("it omits %q", omitted)
 	}
-	if part := signedParts(t, s)[0]; part.Rules() != registry.SettlementRules {
+	if part := signedParts(t, s)[0]; part.Rules() > registry.OldestRules {
 		t.Errorf("without them, the change has %+v", part.Calls)
 	}
 }

@@ -183,7 +183,7 @@ func TestG1ARepeatReportsNoChangeThatHasSinceLostItsEffect(t *testing.T) {
 }
 
 func TestG1AReseatNeedsEnoughAdminsAndNoLaterRotation(t *testing.T) {
-	port := (&stage{rules: 6}).foundAlone(t, "--validators", "1")
+	port := (&stage{rules: registry.OldestRules}).foundAlone(t, "--validators", "1")
 	approver, dir := requireApprover(port), t.TempDir()
 	order := func(name string) (file string) {
 		file = filepath.Join(dir, name)

@@ -167,11 +167,6 @@ They cannot change or bring back a member that your ledger has ever had.`,
 				if !*off {
 					chosen.Accept = client.Accepts(r)
 				}
-				if r.Versions.Rules < registry.EndorserRules && !*off {
-					return registry.Change{}, hint.Next(
-						fmt.Errorf("endorsers need rules %d, which %s does not have", registry.EndorserRules, args[0]),
-						"run `ferry admin upgrade%s %s` first", a.pathFlags(), args[0])
-				}
 				return registry.Change{SetEndorsers: &chosen}, nil
 			})
 		})

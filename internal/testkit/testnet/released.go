@@ -12,14 +12,7 @@ const (
 	lastRelease = "d3d813ff640ae12605e520a3c43e0123d2b4a292"
 	// LastRules are its newest.
 	LastRules = 7
-	// oldestRelease is the one whose newest rules are broker.OldestRules.
-	oldestRelease = "56d5d29148a68384ab90a32f7ceb1c6eb03508e4"
 )
-
-// BuildOldestRelease is BuildLastRelease for oldestRelease.
-func BuildOldestRelease(t testing.TB, folder string) (binary string) {
-	return Build(t, filepath.Join(Source(t, oldestRelease), folder))
-}
 
 // BuildLastRelease compiles the program in one of that release's folders from the repository's history.
 func BuildLastRelease(t testing.TB, folder string) (binary string) {

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// AdminRules is the first version of the rules that has named keys, approvals, the log and tokens that expire.
-	AdminRules = 5
 	// FirstAdmin is the name of the key in Registry.Admin. It can be replaced, and is never removed.
 	FirstAdmin = "admin"
 	// MostAdmins bounds the keys that may sign, so that a block has room for an order from each.

@@ -4,11 +4,9 @@ import "crypto/sha256"
 
 const basisDomain = "ferry/basis/v1"
 
-// BasisOf is the digest of the entry that a change would overwrite, or of null if there is none. From MendedRules on,
-// that leaves out a peer's Send, which the peer itself can raise.
-func (r *Registry) BasisOf(change Change) Key {
-	return r.basisOf(change, r.InForce().Rules < MendedRules)
-}
+// BasisOf is the digest of the entry that a change would overwrite, or of null if there is none. That leaves out a
+// peer's Send, which the peer itself can raise.
+func (r *Registry) BasisOf(change Change) Key { return r.basisOf(change, false) }
 
 func (r *Registry) basisOf(change Change, withSend bool) Key {
 	var old any
@@ -32,7 +30,7 @@ func (r *Registry) basisOf(change Change, withSend bool) Key {
 	return sha256.Sum256(append([]byte(basisDomain), mustMarshal(old)...))
 }
 
-// Rebased reports whether a change's basis holds, which may be from before the ledger's upgrade. It returns the change
+// Rebased reports whether a change's basis holds, which may be from before rules 6. It returns the change
 // with any terms that its peer has raised meanwhile.
 func (r *Registry) Rebased(change Change) (_ Change, holds bool) {
 	if change.Basis == nil || *change.Basis == r.basisOf(change, true) {

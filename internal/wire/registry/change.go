@@ -112,16 +112,13 @@ type Waiver struct {
 	Leg bool `json:"leg,omitempty"`
 }
 
-// legRules is the first version of the rules that has deals.
-const legRules = 5
-
 // OrderID names an order to skip a call, by its height and the hash of its content.
 type OrderID struct {
 	Height uint64 `json:"height"`
 	Hash   Key    `json:"hash"`
 }
 
-// Rules is the first version of the rules that has the change, or zero if all that are still run have it.
+// Rules is the first version of the rules that has the change, or zero if the last release runs none without it.
 func (c Change) Rules() uint32 {
 	if c.Consent != nil {
 		return GuardedRules
@@ -135,21 +132,8 @@ func (c Change) Rules() uint32 {
 	if c.SetToken != nil && (c.SetToken.Login != "" || c.SetToken.ReadOnly) {
 		return LoginRules
 	}
-	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
-		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
-		return AdminRules
-	}
-	if c.SetEndorsers != nil {
-		return EndorserRules
-	}
 	if c.Settle != nil {
 		return c.Settle.Rules()
-	}
-	if c.SetPace != nil {
-		return PaceRules
-	}
-	if c.Waive != nil && c.Waive.Leg {
-		return legRules
 	}
 	return 0
 }

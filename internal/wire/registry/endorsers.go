@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// EndorserRules is the first version of the rules that admits a newcomer on other members' word.
-	EndorserRules = 5
-
 	mostEndorsers = 32
 )
 
@@ -74,9 +71,6 @@ func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed 
 		}
 		record := r.Member(endorser)
 		appendix := record.Appendix()
-		if r.InForce().Rules < MendedRules {
-			appendix.Seen = nil
-		}
 		for _, e := range appendix.Endorsements {
 			if name := e.Record.Name; e.Stands(nowMs) && r.Peer(name) == nil {
 				names, given[name] = append(names, name), append(given[name], word{e, record, appendix.Seen})

@@ -101,8 +101,8 @@ func (e LogEntry) WithoutUnmadeRecord() *LogEntry {
 	return &e
 }
 
-// Draft returns a change that enters a ledger's own record, with that record's signature left blank. From MendedRules
-// on, admins approve that, and the signature comes last. It reports false for any other change.
+// Draft returns a change that enters a ledger's own record, with that record's signature left blank. Admins
+// approve that, and the signature comes last. It reports false for any other change.
 func (c Change) Draft(ledger string) (_ Change, ownRecord bool) {
 	if c.SetMember == nil || c.SetMember.Name != ledger || c.SetMember.Number == 0 {
 		return c, false

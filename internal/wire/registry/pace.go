@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// PaceRules is the first version of the rules under which an admin can change a ledger's Pace.
-const PaceRules = 5
-
 // These bound a Pace that an admin sets.
 const (
 	MostBlockMS    = 60_000

@@ -17,7 +17,7 @@ import (
 
 // These are the first and last versions of the rules that this release runs or serves.
 const (
-	OldestRules = 6
+	OldestRules = 7
 	NewestRules = 8
 )
 

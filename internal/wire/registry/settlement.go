@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// SettlementRules is the first version of the rules that has settlements.
-	SettlementRules = 5
 	// MostSettled bounds the calls of one Settlement, and so the work of its block. More take several.
 	MostSettled = 20_000
 	// MostCommitted is how many deals fill a Settlement that has no calls.
@@ -88,12 +86,12 @@ func (all Attachments) Refs() (refs document.Refs) {
 // Parcel is that of the receipt which the outcome stands for. It has no secret, since nobody is left to ask.
 func (a *Agreed) Parcel() []byte { return (&document.Parcel{Refs: a.Attachments.Refs()}).Encode() }
 
-// Rules is the first version of the rules that has the settlement.
+// Rules is as for a Change.
 func (s *Settlement) Rules() uint32 {
 	if slices.ContainsFunc(s.Calls, func(a Agreed) bool { return len(a.Attachments) > 0 }) {
 		return GuardedRules
 	}
-	return SettlementRules
+	return 0
 }
 
 // Pair is that of the calls.

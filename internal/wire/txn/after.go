@@ -119,9 +119,6 @@ func cutHex(text, prefix string, out []byte) (rest string, found bool) {
 	return rest[digits:], err == nil
 }
 
-// SeriesRules is the first version of the rules under which a call may have a series.
-const SeriesRules = 5
-
 // seriesPrefix starts no after that can be met, so a series never has the digest of one.
 const seriesPrefix = BrokerKeyPrefix + "@"
 

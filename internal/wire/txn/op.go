@@ -44,7 +44,7 @@ const (
 	Sign
 	// Join adds a copy to a worker's crew, and Leave takes one out: Service, and a Round that has the copy's name.
 	// With Accept, the last copy stays. With an Index, so does one that is heard of after that block.
-	// Under rules 6, a Leave with no Index that finds no crew gives back a lone shift's calls.
+	// A Leave with no Index that finds no crew gives back a lone shift's calls.
 	Join
 	Leave
 	// Applied says that a worker has applied the verdicts of the blocks before Index: Service. Without Accept, it says

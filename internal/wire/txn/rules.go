@@ -21,9 +21,6 @@ func (tx *Tx) CheckRules(rules uint32) error {
 	if tx.Batch == nil {
 		return nil
 	}
-	if tx.Batch.Tokens != nil && rules < TokenRules {
-		return ErrLaterRules
-	}
 	for i := range tx.Batch.Ops {
 		if tx.Batch.Ops[i].Rules() > rules {
 			return ErrLaterRules

@@ -2,12 +2,8 @@ package txn
 
 import "tidewater.example/ferry/internal/wire/codec"
 
-const (
-	// TokenRules is the first version of the rules under which a batch may name its operations' tokens.
-	TokenRules = 5
-	// TokenRunBytes bounds what a batch takes to name the token of consecutive operations.
-	TokenRunBytes = 2 + len(TokenID{})
-)
+// TokenRunBytes bounds what a batch takes to name the token of consecutive operations.
+const TokenRunBytes = 2 + len(TokenID{})
 
 // TokenID is the start of a token's hash. Only the admin registers hashes, so nobody gains by a collision.
 type TokenID [8]byte

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// WorkRules is the first version of the rules that has Ballot and the later kinds.
-	WorkRules = 5
 	// BallotVotes is the most votes in a Ballot. Keeping a vote costs far less than deciding its call.
 	BallotVotes = 16
 	// MaxRenewals is how many tries of a call may have no answer, before its last stall limit begins.
@@ -29,7 +27,8 @@ const (
 	ReportBytes = 2048
 )
 
-// Rules is the first version of the rules that has the operation.
+// Rules is the first version of the rules that has the operation, or zero if the last release runs none without it. A
+// Cosmos chain judges the transactions of an upgrade's block by the rules before.
 func (op *Op) Rules() uint32 {
 	if op.isForCall() {
 		return registry.GuardedRules
@@ -49,18 +48,6 @@ func (op *Op) Rules() uint32 {
 	}
 	if op.Kind == EarlyBallot || op.Kind == Retract || op.Kind == Clear {
 		return EarlyRules
-	}
-	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
-		return registry.MendedRules
-	}
-	if op.Long || op.Kind >= Complete {
-		return LongRules
-	}
-	if op.Kind >= Ballot {
-		return WorkRules
-	}
-	if op.InSeries() {
-		return SeriesRules
 	}
 	return 0
 }
