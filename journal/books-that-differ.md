@@ -11,7 +11,7 @@ The hold for drawn keys became one for every lost call and every misbooking, and
 
 | Earlier objection | Answer |
 |---|---|
-| One `ferry call` as the service would stop a database that was never restored. | A check bars the calls that are on their way. So a call that was neither open at the check nor had ended by then is no lost one, and holds nothing. One that was made while no copy ran still does, and the manual forbids it anyway. |
+| One `ferry call` as the service would stop a database that was never restored. | A check bars the calls that are on their way. So a call that was neither open at the check nor had ended by then is no lost one, and holds nothing. One that was made while no copy ran still does. The manual of 0.7.0 forbids it too, and no mark in the database [tells a restore from a crash](#the-apps-own-writers). |
 | The app's own rows need not wait, since their money is spent already. | That was wrong. It is spent in the restored books, which still had what the lost call took. Such a row was a second payment. |
 | A result with a time in it would stop every replay at every call. | The replay goes on to its end. Only new work waits, for one `DELETE`. |
 | A row that an undecided call's `reserve` had made could never come again. | See the next section. |

@@ -719,6 +719,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
 - [replay-needs-every-unsent-row-denied](replay-needs-every-unsent-row-denied.md): A replay needed the ledger to deny every unsent row.
 - [replay-runs-a-not-saved-trigger-after-its-rows-outcome](replay-runs-a-not-saved-trigger-after-its-rows-outcome.md): A replay ran a trigger on `not_saved` after the outcome of the row that it makes.
+- [replay-runs-a-refused-rows-trigger-too-early](replay-runs-a-refused-rows-trigger-too-early.md): A replay ran a refused row's trigger earlier than it had run.
 - [replay-runs-an-unsaved-rows-trigger-too-early](replay-runs-an-unsaved-rows-trigger-too-early.md): A replay ran an unsaved row's trigger too early.
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.

@@ -93,20 +93,43 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 		case f.err == nil:
 			saved, f.err = f.pending.Wait(ctx)
 		}
-		refusal, refused := errors.AsType[*client.Refusal](f.err)
-		switch a.index = saved.Index; {
-		case refused && !errors.Is(f.err, client.ErrUnknown):
-			a.verdict, a.reason, a.detail = notSaved, connect.Word(refusal.Cause), text(refusal.Message)
-			broken = cmp.Or(broken, errRefused)
+		switch refusal, refused := refusalOf(f.err); {
+		case refused:
+			*a, broken = refusal, cmp.Or(broken, errRefused)
 		case f.err != nil:
 			broken = cmp.Or(broken, f.err)
 			a.err = broken
-		case saved.Duplicate && saved.Height < f.Horizon:
-			ask(func() { a.err = l.lookUp(ctx, f.row, a) })
+		default:
+			if a.index = saved.Index; saved.Duplicate && saved.Height < f.Horizon {
+				ask(func() { a.err = l.lookUp(ctx, f.row, a) })
+			}
 		}
 	}
 	asking.Wait()
 	return answers, broken
+}
+
+// refusalOf returns the answer to a row, if an error says that its call is not saved and never will be.
+func refusalOf(err error) (_ answer, refused bool) {
+	refusal, is := errors.AsType[*client.Refusal](err)
+	if !is || errors.Is(err, client.ErrUnknown) {
+		return answer{}, false
+	}
+	return answer{verdict: notSaved, reason: connect.Word(refusal.Cause), detail: text(refusal.Message)}, true
+}
+
+// recordRejection gives a row its outcome at once if the client would not send it. Its key is then withdrawn out of
+// turn, and a replay puts the outcome there. The row still ends its chain when it lands.
+func (l *line) recordRejection(ctx context.Context, f flight) error {
+	refusal, refused := refusalOf(f.err)
+	if !refused {
+		return nil
+	}
+	err := l.record(ctx, l.setback(l.name, "sending"), []flight{f}, []answer{refusal})
+	if err != nil {
+		l.recalls.Load().cutShort.Store(true)
+	}
+	return err
 }
 
 // answered waits for a page's first call, and counts the rows before any whose answer does not soon follow.

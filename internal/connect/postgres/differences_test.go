@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -180,6 +182,40 @@ func TestNoCompletionAcceptsACallWhileTheBooksLackALostRow(t *testing.T) {
 	b.exec(insert("lost"))
 	ends("executed")
 	b.becomes(problems, "")
+}
+
+// Another program calls as the service while the connector is at work. A restart or a crash then follows.
+func TestAStrayThatNoRestoreHasMadeHoldsNothingUp(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	crash := func() { b.server.Kill(); b.server.Start(); b.use(b.server) }
+	for i, fault := range []func(){func() {}, b.reconnect, crash} {
+		key := fmt.Sprint("foreign ", i)
+		_, err := b.Client("south").Send(b.Ctx, client.Call{From: "bank", To: "north/echo", Key: key})
+		b.Must(err)
+		b.becomes("SELECT lost FROM ferry.strays WHERE key = '"+key+"'", "false")
+		b.exec("CHECKPOINT")
+		fault()
+		b.send(payment(0, "bob", 1))("executed")
+		b.exec(insert("after " + key))
+		b.becomes(unended, "0")
+	}
+}
+
+func TestWhatTheReleaseBeforeHasOnRecordHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
+	b.use(pgtest.New(t))
+	b.installReleasedSchema(b.server.Database(), 8)
+	b.exec(readFile(t, "../../../examples/postgres/bank.sql"))
+	b.exec(`INSERT INTO bank.accounts VALUES ('bob', 0);
+		INSERT INTO ferry.strays VALUES ('south/bank to north/echo lane 0', 0, 'invoice', 'executed');
+		INSERT INTO ferry.misbookings VALUES ('south/bank from east/bank lane 0', 1)`)
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	b.exec(insert("new"))
+	b.becomes("SELECT outcome FROM ferry.calls", "executed")
 }
 
 // The app has promised ann's money again before the connector has seen that a call has taken it.

@@ -228,7 +228,7 @@ func (l *line) chain(ctx context.Context, growth int) error {
 			case <-sending.Done():
 				return nil
 			}
-			if most == pageRows {
+			if most == pageRows || len(l.unsent) > 0 {
 				continue
 			}
 			select {
@@ -285,10 +285,16 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 		if f.Verb == "call" && f.found == nil {
 			f.pending, f.err = sender.Send(patience, f.call(l.pair, l.unless))
 			if f.err != nil && patience.Err() != nil {
+				if ctx.Err() != nil && f.Attachments != nil { // The client may have been withdrawing its key.
+					l.recalls.Load().cutShort.Store(true)
+				}
 				return page, ctx.Err()
 			}
 			f.Body, f.LegBodies = nil, nil
 			l.recalls.Load().sent(f.row)
+			if err := l.recordRejection(ctx, f); err != nil {
+				return nil, err
+			}
 		}
 		page, l.unsent = append(page, f), l.unsent[1:]
 	}

@@ -68,6 +68,20 @@ func TestACancelledRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
 	b.becomes(lastOutcome, "not_saved cancelled")
 }
 
+// The client withdraws the key of a call whose document is missing as soon as it is given that call.
+func TestARefusedRowHasItsOutcomeThoughAnEarlierRowWaits(t *testing.T) {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), ledger("south"), ledger("east")), "south")
+	b.Stop("east.node0")
+	b.connect()
+	b.exec(`INSERT INTO ferry.calls (key, destination, long, attachments)
+		VALUES ('k1', 'east/bank', true, NULL), ('k500', 'east/bank', true, ARRAY[repeat('ab', 32)]),
+			('k501', 'east/bank', true, NULL)`)
+	b.becomes("SELECT key FROM ferry.calls WHERE outcome = 'not_saved'", "k500")
+	b.Start("east.node0")
+	b.becomes("SELECT key, index FROM ferry.calls ORDER BY key", "k1 1, k500 <nil>, k501 2")
+}
+
 // The first write of the outcome fails, which ends the chain. The next must not stop at the row that waits.
 func TestAWithdrawnRowHasItsOutcomeThoughItsChainEndsFirst(t *testing.T) {
 	t.Parallel()
