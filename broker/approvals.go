@@ -54,7 +54,7 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 	entry, waiting := registry.LogEntry{Change: change.Encode()}, b.proposals()
 	at, ledger := findProposal(waiting, change), b.broker.config.Ledger
 	if draft, own := change.Draft(ledger); at < 0 && own && change.SetMember.Verify() == nil {
-		if b.settings.versions.Rules >= registry.GuardedRules {
+		if b.settings.isGuarded() {
 			draft.SetMember = draft.SetMember.Draft()
 		}
 		at = findProposal(waiting, draft)

@@ -25,7 +25,7 @@ type doubted struct {
 
 func (s *state) doubted() *doubted {
 	if s.doubts == nil {
-		if s.doubts = new(doubted); s.settings.versions.Rules >= registry.GuardedRules {
+		if s.doubts = new(doubted); s.settings.isGuarded() {
 			r := codec.NewReader(s.reader.Get(doubtKey))
 			*s.doubts = doubted{r.Int(), r.Int(), r.Int()}
 		}
@@ -35,7 +35,7 @@ func (s *state) doubted() *doubted {
 
 // noteDoubt takes the rules of the block before.
 func (b *Block) noteDoubt(lastRules uint32) {
-	if b.settings.versions.Rules < registry.GuardedRules {
+	if !b.settings.isGuarded() {
 		return
 	}
 	doubt, leadMs := b.env.Doubt, int64(0)

@@ -5,7 +5,6 @@ import (
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -60,7 +59,7 @@ func numberedDocumentKey(record byte, owner []byte, number uint64) []byte {
 	return new(keys).numbered(tagDocuments, append([]byte{record}, owner...), number)
 }
 
-func (s *settings) guardsDocuments() bool { return s.versions.Rules >= registry.GuardedRules }
+func (s *settings) guardsDocuments() bool { return s.isGuarded() }
 
 // book is the ledger's own record.
 type book struct {

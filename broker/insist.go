@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -52,9 +51,7 @@ func (h *handlerContext) balks() bool {
 }
 
 // insistsNow is the opposite of balks, for a state on which only rules 8 let a run insist.
-func (h *handlerContext) insistsNow() bool {
-	return h.block.settings.versions.Rules >= registry.GuardedRules && !h.balks()
-}
+func (h *handlerContext) insistsNow() bool { return h.block.settings.isGuarded() && !h.balks() }
 
 // givesUp reports whether a call that could only wait for ever is to be saved and rolled back. Its own outcome's
 // handler gives up no other, since no round trip would pace those and they might never end.

@@ -28,7 +28,7 @@ func (s *settings) features() route.Features {
 	if s.versions.Rules >= txn.DealTermsRules {
 		reads |= route.ReadsDealTerms | route.ReadsDocuments
 	}
-	if s.versions.Rules >= registry.GuardedRules {
+	if s.isGuarded() {
 		reads |= route.ReadsLostLegs
 	}
 	return reads

@@ -3,7 +3,6 @@ package broker
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -22,7 +21,7 @@ func (s *state) invocation(service, key string) keyed {
 
 // barOf gives the record for a key that a withdrawal has found neither used nor forgotten.
 func (b *Block) barOf(withdrawal *txn.Op) []byte {
-	if b.settings.versions.Rules < registry.GuardedRules {
+	if !b.settings.isGuarded() {
 		return barredKey
 	}
 	return placedBar(b.invocation(withdrawal.Service, withdrawal.Key).savedHeight, b.env.Height)

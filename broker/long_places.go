@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -31,7 +30,7 @@ const (
 )
 
 func (b *Block) noteLongMove(places *longPlaces) {
-	if places.movedMs = 0; places.taken > 0 && b.settings.versions.Rules >= registry.GuardedRules {
+	if places.movedMs = 0; places.taken > 0 && b.settings.isGuarded() {
 		places.movedMs = max(0, b.nowMs) // A rehearsal has no time.
 	}
 }

@@ -250,7 +250,7 @@ func (b *Block) burn(work Work, limits registry.ModuleLimits, result *abi.Result
 	}
 	fuel, parts := result.Fuel, int64(mostRunaways)
 	if result.Runaway {
-		if b.turnOf != nil && b.settings.versions.Rules >= registry.GuardedRules {
+		if b.turnOf != nil && b.settings.isGuarded() {
 			b.runaways[peersWork{work, b.turnOf}]++
 			parts = mostRunawaysOfAllPeers
 		}

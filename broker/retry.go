@@ -2,8 +2,6 @@ package broker
 
 import (
 	"slices"
-
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // A held pair is asked again in later blocks. Any number of them must leave room for the pairs that can move (R5),
@@ -98,7 +96,7 @@ func (b *Block) retryHeld() {
 
 // noteVote follows a vote that counts.
 func (b *Block) noteVote(p *pair, index uint64) {
-	if !p.held() || index != p.done+1 || b.settings.versions.Rules < registry.GuardedRules {
+	if !p.held() || index != p.done+1 || !b.settings.isGuarded() {
 		return
 	}
 	if b.retries.voted == nil {

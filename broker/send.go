@@ -11,7 +11,6 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -82,7 +81,7 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 		return event.Result{Code: event.Forgotten}
 	case b.postdated(id):
 		return event.Result{Code: event.Postdated}
-	case txn.IsFenceKey(op.Key) && b.settings.versions.Rules >= registry.GuardedRules:
+	case txn.IsFenceKey(op.Key) && b.settings.isGuarded():
 		return refuse(event.Rejected, "the key is one of a connector's fences, and can only be withdrawn")
 	}
 	service := b.service(op.Service)

@@ -142,7 +142,7 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 		b.arrivals = append(b.arrivals, message)
 		b.take(p.routes, uint32(len(b.arrivals)-1))
 	}
-	if committing == nil && c.call.leg && b.settings.versions.Rules >= registry.GuardedRules {
+	if committing == nil && c.call.leg && b.settings.isGuarded() {
 		committing = b.deal(c.deal) // The legs that remain may all have ended otherwise than this one.
 	}
 	if committing != nil && !committing.ended {

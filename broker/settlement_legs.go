@@ -90,7 +90,7 @@ func (b *Block) giveLeave(asker *peerRoutes, word *route.DealWord) {
 
 // noteUndone keeps for good that a deal was rolled back after all, if a leg may yet ask.
 func (b *Block) noteUndone(d *deal, reason contract.Reason) {
-	if b.settings.versions.Rules >= registry.GuardedRules && d.committing && reason != contract.Executed &&
+	if b.settings.isGuarded() && d.committing && reason != contract.Executed &&
 		d.Committed|d.RolledBack|b.goneLegs(&d.Manifest) != d.All() {
 		b.store.Set(b.undoneKey(d.id), []byte{1})
 	}
@@ -99,7 +99,7 @@ func (b *Block) noteUndone(d *deal, reason contract.Reason) {
 // noteMarksBegin follows an upgrade. Earlier rules have marked no deal, and rolled none back that was committing before
 // its legs' clocks had passed its deadline.
 func (b *Block) noteMarksBegin(lastRules uint32) {
-	if lastRules < registry.GuardedRules && b.settings.versions.Rules >= registry.GuardedRules {
+	if lastRules < registry.GuardedRules && b.settings.isGuarded() {
 		b.set(marksSinceKey, codec.AppendUints(b.value[:0], uint64(b.clockMs+legsLead.Milliseconds())))
 	}
 }

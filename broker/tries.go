@@ -5,7 +5,6 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -14,7 +13,7 @@ import (
 // no one gateway sees: no copy is at work at all, or one copy after another takes the call and does not answer.
 // See journal/who-times-a-call.md.
 
-func (s *settings) gatewaysTimeCalls() bool { return s.versions.Rules >= registry.GuardedRules }
+func (s *settings) gatewaysTimeCalls() bool { return s.isGuarded() }
 
 // tries is what the ledger knows of a pair's first call. A try is one shift's time with it.
 type tries struct {

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -50,7 +49,7 @@ func refuseForUnheard(peer string) event.Result {
 }
 
 func (b *Block) readUnheard() {
-	if b.settings.versions.Rules < registry.GuardedRules {
+	if !b.settings.isGuarded() {
 		b.env.Unheard = Unheard{}
 	}
 	// The names go into results, so those of no peer are dropped.

@@ -24,6 +24,8 @@ const (
 // earlier release would not do in the same block. So an engine may go on only if no other program runs that block.
 var ErrMustLift = errors.New("this program reads the data of those rules, but makes no block under them")
 
+func (s *settings) isGuarded() bool { return s.versions.Rules >= registry.GuardedRules }
+
 // BuildWith lists the versions that this program can run, given its contracts.
 func BuildWith(contracts map[string]contract.Contract) registry.Build {
 	build := registry.Build{Contracts: map[string][]uint32{}}

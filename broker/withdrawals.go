@@ -3,7 +3,6 @@ package broker
 import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -24,7 +23,7 @@ func (s *state) countWithdrawals(owner []byte) (count uint64) {
 
 // listWithdrawal leaves out a dated key, which is to be forgotten, and a fence's, which no call has.
 func (b *Block) listWithdrawal(op *txn.Op, id *keyID) {
-	if b.settings.versions.Rules < registry.GuardedRules || id.dated() || txn.IsFenceKey(op.Key) {
+	if !b.settings.isGuarded() || id.dated() || txn.IsFenceKey(op.Key) {
 		return
 	}
 	owner := codec.AppendBytes(nil, op.Service)

@@ -2,8 +2,6 @@ package broker
 
 import (
 	"strings"
-
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -27,7 +25,7 @@ type writing struct {
 type serviceKey struct{ service, key string }
 
 func (b *Block) newWriting() writing {
-	if b.settings.versions.Rules < registry.GuardedRules || b.env.Bytes <= blockWriteBytes/writeParts {
+	if !b.settings.isGuarded() || b.env.Bytes <= blockWriteBytes/writeParts {
 		return writing{parts: writeParts}
 	}
 	return writing{parts: max(1, blockWriteBytes/b.env.Bytes)}

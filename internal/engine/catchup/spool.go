@@ -145,12 +145,8 @@ func (s *spool) add(e entry) {
 	if s.file == nil {
 		return
 	}
-	kind := byte(0)
-	if e.isChunk {
-		kind = 1
-	}
 	body := append(codec.AppendUints(nil, e.height), e.commitment[:]...)
-	body = append(codec.AppendBytes(append(body, kind), e.next), e.data...)
+	body = append(codec.AppendBytes(codec.AppendBool(body, e.isChunk), e.next), e.data...)
 	fs, path := s.node.store.Scratch()
 	usage, unknown := fs.GetDiskUsage(path)
 	next := s.after(body)

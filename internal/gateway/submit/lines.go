@@ -192,10 +192,11 @@ func (a *admission) line(op *txn.Op, t *ticket, now time.Time) {
 	}
 	w := &waiter{op: *op, ticket: *t, since: now, end: now.Add(patience)}
 	a.lookAgain(w, now)
-	for to := range op.Callees {
-		w.kind += maphash.Comparable(hashSeed, to)
+	pairs := pairsOf(op, t.service)
+	for _, pair := range pairs {
+		w.kind += maphash.Comparable(hashSeed, pair.callee)
 	}
-	for _, pair := range pairsOf(op, t.service) {
+	for _, pair := range pairs {
 		l := a.lines.byPair[pair]
 		if l == nil {
 			to := &pair.callee

@@ -309,9 +309,10 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	if err := s.admission.countOutcomes(block, now); err != nil {
 		return err
 	}
-	if a := &s.admission; a.ledger.surplus(a.ledger.open, now) > 0 {
+	a := &s.admission
+	if surplus := a.ledger.surplus(a.ledger.open, now); surplus > 0 {
 		limit := a.ledger.limit(now)
-		shed := s.queue.backlog.shed(a.ledger.surplus(a.ledger.open, now), int(sparable(limit)))
+		shed := s.queue.backlog.shed(surplus, int(sparable(limit)))
 		s.fail(shed, a.overloaded(limit), s.metrics.refusedByGateway)
 	}
 	s.turnLines(now)

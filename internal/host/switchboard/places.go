@@ -23,8 +23,14 @@ func (b *Board) count(counts func(*errand) bool) (n int) {
 // fits reports whether an errand fits among so many places, which some errands share. One peer's leave a quarter, and
 // there are half as many again for peers that have none.
 func (b *Board) fits(asked *errand, places int, shares func(*errand) bool) bool {
-	taken := b.count(func(e *errand) bool { return !e.aside && shares(e) })
-	own := b.count(func(e *errand) bool { return !e.aside && shares(e) && e.peer == asked.peer })
+	var taken, own int
+	for _, e := range b.errands {
+		if !e.aside && shares(e) {
+			if taken++; e.peer == asked.peer {
+				own++
+			}
+		}
+	}
 	if own == 0 {
 		return taken < places+places/2
 	}

@@ -155,7 +155,11 @@ func (pl *placement) Check(ctx context.Context, to *memberv1.Archive) error {
 	} else if err := site.Archive().Fences(ctx); err != nil {
 		return err
 	}
-	return (&offsite.Openings{Disk: vfs.Default, Dir: pl.p.Layout.NodeState(pl.p.Name)}).CheckKept(ctx, site)
+	return pl.p.openings().CheckKept(ctx, site)
+}
+
+func (p *process) openings() *offsite.Openings {
+	return &offsite.Openings{Disk: vfs.Default, Dir: p.Layout.NodeState(p.Name)}
 }
 
 // errOvertakenMove lets only one of two moves that overlap get a quorum, since they give the same edition.

@@ -184,8 +184,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 		}
 		defer signed.Close()
 		mark, givenUp := signed.Mark(), end.givenUp
-		gates := &offsite.Openings{Disk: vfs.Default, Dir: p.Layout.NodeState(p.Name)}
-		if end.abandoned.Excuses(gates, mark.Height, mark.Digest) {
+		if end.abandoned.Excuses(p.openings(), mark.Height, mark.Digest) {
 			mark, givenUp, retracted[p] = signed.Previous(), mark.Height, signed
 		}
 		if err := checkNotPast(p, mark.Height, tip, slices.Contains(takers, p)); err != nil {
