@@ -64,6 +64,11 @@ func (b *Block) vetSettlement(r *peerRoutes, s *registry.Settlement) error {
 	if !r.gone() && !r.peer.Suspended {
 		return errors.New("the peer must be suspended first, so that no call is saved which the settlement lacks")
 	}
+	if !r.gone() && b.env.Unheard.Has(s.Peer) {
+		return fmt.Errorf("%[1]s has not answered since this ledger's cold start, and may have executed calls that "+
+			"its data lacks; if the two ledgers list the same calls, run `ferry proceed %[2]s --without %[1]s` first",
+			s.Peer, b.broker.config.Ledger)
+	}
 	answered := map[*pair]uint64{}
 	for _, calls := range s.Calls {
 		p := b.pair(r, true, calls.Pair())

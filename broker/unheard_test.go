@@ -69,6 +69,20 @@ func TestB1NoHandlerCanInsistOnACallToAnUnheardPeer(t *testing.T) {
 	}
 }
 
+// A peer that is gone is doubted no more, so its settlement would let a lost call's key be withdrawn.
+func TestB1NoSettlementEndsTheDoubtAboutAPeer(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Env.Unheard.Peers = []string{"b"}
+	f.suspendPeer(f.a, "b")
+	f.rejects(f.a, signedFor(f.a, registry.Settlement{Peer: "b"}), "ferry proceed a --without b")
+	f.equal(f.a.View().Gone("b"), false)
+	f.settle(f.a, "c")
+
+	f.a.Env.Unheard.Peers = nil
+	f.admin(f.a, signedFor(f.a, registry.Settlement{Peer: "b"}))
+	f.equal(f.a.View().Gone("b"), true)
+}
+
 func TestB1UnderRules7ABlockBarsNoKeyThatAnUnheardPeerMayHave(t *testing.T) {
 	f := newFixtureUnder(t, brokertest.Terms(), registry.GuardedRules-1)
 	f.a.Env.Unheard.Peers = []string{"b"}

@@ -127,6 +127,25 @@ func TestAfterAPruningBothCheckpointsRestore(t *testing.T) {
 }
 
 func TestALastBlockWithOneCopyIsRunAgain(t *testing.T) {
+	e := leaveOneCopy(t)
+	e.restore()
+	e.call()
+}
+
+// The restored validators are lost before they have copied that block again.
+func TestAGenerationWhoseBaseHasOneCopyIsRestored(t *testing.T) {
+	e := leaveOneCopy(t)
+	var first struct{ Generation string }
+	e.Decode(e.machines[2].OK("restore", "port", "--json"), &first)
+	folder := filepath.Join(e.archive, "port.recovery", "g"+first.Generation)
+	e.Must(errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "begun"), nil, 0o600)))
+	m := e.machines[0]
+	m.Expect("restore port --old-validators-gone archive@"+first.Generation, 0, "Restored port")
+	m.Expect("calls port/echo --from "+m.Layout.NodeData(m.node), 0, e.keys[0])
+}
+
+// leaveOneCopy loses the site, whose archive has only one copy of the last call's block.
+func leaveOneCopy(t *testing.T) *estate {
 	e := newEstate(t)
 	e.Stop("bank.node0", "port.relay-0")
 	var saved struct {
@@ -147,8 +166,7 @@ func TestALastBlockWithOneCopyIsRunAgain(t *testing.T) {
 	}
 	e.Must(os.RemoveAll(filepath.Join(e.archive, "port")))
 	e.Start("bank.node0")
-	e.restore()
-	e.call()
+	return e
 }
 
 func TestAMoveDoesNotEndOffSiteBlocksUnasked(t *testing.T) {

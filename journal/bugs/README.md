@@ -32,6 +32,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answered-call-stalls-while-its-vote-waits](answered-call-stalls-while-its-vote-waits.md): An answered call stalled while its vote waited for room.
 - [backlogs-end-a-relay](backlogs-end-a-relay.md): Many routes' backlogs took a relay past the chart's memory.
 - [backup-overwrites-the-true-history](backup-overwrites-the-true-history.md): A repeated backup replaced the only true state, and then refused.
+- [base-with-one-copy-is-called-missing](base-with-one-copy-is-called-missing.md): A generation's base with one copy was called missing.
 - [busy-or-hung-pair-shuts-others-out](busy-or-hung-pair-shuts-others-out.md): Calls open on one pair left no room for any other pair of the peer.
 - [call-in-line-outlasts-its-vouching](call-in-line-outlasts-its-vouching.md): A call that had waited 96 s was refused for good, for a document that had long arrived.
 - [busy-old-site-bars-every-restore](busy-old-site-bars-every-restore.md): While the old site was still busy, every restore was refused before it could stop that site.
@@ -860,6 +861,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-drops-a-results-documents](settlement-drops-a-results-documents.md): A settlement dropped a result's documents.
 - [settlement-cannot-read-an-older-archive](settlement-cannot-read-an-older-archive.md): An archive from before rules 5 passed for an empty one.
 - [settlement-contradicts-a-receipt](settlement-contradicts-a-receipt.md): A settlement that contradicted a receipt was said to be applied.
+- [settlement-ends-a-doubt](settlement-ends-a-doubt.md): A settlement ended a cold start's doubt.
 - [settlement-heeds-an-abandoned-backup](settlement-heeds-an-abandoned-backup.md): A settlement took verdicts from an abandoned history.
 - [settlement-is-read-otherwise-than-applied](settlement-is-read-otherwise-than-applied.md): A settlement's file could read otherwise than it acted.
 - [settlement-is-signed-while-new-nodes-run](settlement-is-signed-while-new-nodes-run.md): A settlement was signed for a ledger that ran on new nodes.

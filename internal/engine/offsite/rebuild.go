@@ -331,7 +331,9 @@ func (b *rebuilding) rerun(c *blockCopy) error {
 	if b.site.Rerun == nil || c.decided() == nil {
 		return errors.New("has no decision")
 	}
-	commitment, err := b.site.Rerun(b.blocks, b.last, b.lineage[0].generation, b.root, c.decided())
+	// A generation's base was decided in an earlier one. The last of the lineage has no base.
+	at := slices.IndexFunc(b.lineage, func(f folder) bool { return f.generation.Height <= b.last.GetHeight() })
+	commitment, err := b.site.Rerun(b.blocks, b.last, b.lineage[max(at, 0)].generation, b.root, c.decided())
 	if err != nil {
 		return fmt.Errorf("cannot be run again: %w", err)
 	} else if commitment != c.commitment {
