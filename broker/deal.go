@@ -54,7 +54,7 @@ func (s *state) legPair(d *deal, position int) *pair {
 
 // reserveDeal reserves every leg or none (D1). After a refusal, the target has the pair that was refused.
 func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call, refusal event.Result) {
-	b, before := h.block, len(h.sends)
+	b, before, expired := h.block, len(h.sends), t.expired
 	legs, _ := txn.DecodeLegs(op.Body) // The operation is valid.
 	d := &deal{}
 	d.Source, d.DeadlineMs, d.Terms = b.ownPair(op.Service).From, b.deadlineOf(op, t), string(op.Terms)
@@ -79,11 +79,14 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 		part.Attachments = document.ListsOf(op.Attachments.At(i))
 		t.pair, _ = b.findPair(true, leg.To.Ledger, d.Pair(i))
 		reserved, refusal := h.reserve(&part, t)
-		if refusal.Code.Refusal() {
+		if refusal.Code.Refusal() || t.expired != expired {
 			for i := before; i < len(h.sends); i++ {
 				b.unreserve(&h.sends[i])
 			}
 			h.sends = h.sends[:before]
+			if t.expired != expired { // Every leg names the deal's deadline, which this one has changed.
+				return h.reserveDeal(op, t)
+			}
 			return contract.Call{}, refusal
 		}
 		if i == 0 {

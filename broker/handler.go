@@ -322,7 +322,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	var busy bool
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
-		call, refusal = h.reserveOwn(&op, t)
+		call, refusal = h.reserve(&op, t)
 		busy = refusal.Code == event.Full && !h.metUnheard && b.waitsForList(t) && h.mustNotWait(t.pair)
 	})
 	if busy {

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // A Callback, Rollback, Commit, Abort or Abandon holds up other calls until it succeeds, so it must not wait for a peer
@@ -75,18 +73,6 @@ func (h *handlerContext) refuseClosed(r *peerRoutes) event.Result {
 		return event.Result{Code: event.PeerFrozen, Detail: r.peer.Name + " is frozen: " + whyFrozen(r.frozen)}
 	}
 	return event.Result{}
-}
-
-// reserveOwn is reserve for a handler's call. One that it insists on, and whose long window stands still, is saved as
-// expired. Its destination then keeps nothing of it, so it needs no place (L1).
-func (h *handlerContext) reserveOwn(op *txn.Op, t *target) (contract.Call, event.Result) {
-	call, refusal := h.reserve(op, t)
-	if t.standsStill && h.givesUp() {
-		*t = *h.block.targetOf(op)
-		t.expired = true
-		return h.reserve(op, t)
-	}
-	return call, refusal
 }
 
 // listOverfilledBy returns the pair whose waitlist the handlers of another have taken past its quota, for as long as it

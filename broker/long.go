@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -88,8 +89,9 @@ func (p *pair) longID() []byte {
 	return append(codec.AppendBytes(p.calleeID(), p.name.From), p.name.Lane)
 }
 
-// refuseLong returns the refusal of a long call on a pair, if there is one.
-func (h *handlerContext) refuseLong(p *pair, op *txn.Op, t *target) (refusal event.Result) {
+// refuseLong returns the refusal of a long call on a pair, if there is one. A call that its handler insists on, and
+// whose long window stands still, is saved as expired. Its destination then keeps nothing of it (L1).
+func (h *handlerContext) refuseLong(p *pair, op *txn.Op, t *target) event.Result {
 	b, r := h.block, p.routes
 	needs, kind, rules := route.ReadsLong, "long calls", txn.LongRules
 	if len(op.Terms) > 0 {
@@ -104,10 +106,15 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op, t *target) (refusal eve
 	if whole, _ := h.outgrowsLong(p, op); whole {
 		return event.Result{Code: event.TooLarge, Detail: codeTooManySends}
 	}
-	if why, full := h.fullLongWindow(p, op); why != "" && !t.expired {
-		refusal, t.standsStill = b.refuseAsFull(why), b.standsStill(&full)
+	full := h.fullLongWindow(p, op)
+	if full == nil || t.expired {
+		return event.Result{}
 	}
-	return refusal
+	if t.expired = b.standsStill(&full.places) && h.givesUp(); t.expired {
+		return event.Result{}
+	}
+	why := fmt.Sprintf("%s to %s is at its limit of %d %s", full.name, r.peer.Name, full.limit, full.unit)
+	return b.refuseAsFull(why)
 }
 
 // knows reports whether a peer has named a feature. It greets a stranger again from time to time, since a peer under

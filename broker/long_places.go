@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"fmt"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -114,8 +113,15 @@ func (h *handlerContext) outgrowsLong(p *pair, op *txn.Op) (whole, half bool) {
 	return passes(0), passes(1)
 }
 
-// fullLongWindow is fullWindow for the two windows that only long calls use. It also returns the full one's places.
-func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) (why string, full longPlaces) {
+// A longLimit is one that a call would exceed, with the places of its window.
+type longLimit struct {
+	name, unit string
+	limit      uint64
+	places     longPlaces
+}
+
+// fullLongWindow is fullWindow for the two windows that only long calls use. It returns nil if both have room.
+func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) *longLimit {
 	limits, who := p.longLimits(), h.claimant()
 	if _, half := h.outgrowsLong(p, op); half {
 		limits[1] = limits[0] // The half is only for fairness, and no wait would make this run fit it.
@@ -131,14 +137,12 @@ func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) (why string, full l
 		}
 		switch use := demand(&window, size, limits[i], who); {
 		case use.calls > limits[i].calls:
-			return fmt.Sprintf("%s to %s is at its limit of %d open long calls", names[i], p.routes.peer.Name,
-				limits[i].calls), t.places
+			return &longLimit{names[i], "open long calls", limits[i].calls, t.places}
 		case op.Deal && use.bytes > limits[i].bytes:
-			return fmt.Sprintf("%s to %s is at its limit of %d bytes in open legs", names[i], p.routes.peer.Name,
-				limits[i].bytes), t.places
+			return &longLimit{names[i], "bytes in open legs", limits[i].bytes, t.places}
 		}
 	}
-	return "", full
+	return nil
 }
 
 // reservedLong is what the run's earlier calls will add to a pair's two tallies.

@@ -52,8 +52,8 @@ type target struct {
 	deal *deal
 	// refusedAsLong says that the call was refused before it came to the windows of all calls.
 	refusedAsLong bool
-	// standsStill says that this was for a long window that does. expired asks for a call that needs no place there.
-	standsStill, expired bool
+	// expired says that the call is given up, and so needs no place in a long window.
+	expired bool
 }
 
 func (b *Block) targetOf(op *txn.Op) *target {
@@ -224,11 +224,11 @@ func (h *handlerContext) findBerth(p *pair, op *txn.Op, t *target) (at berth, re
 	b, r, size := h.block, p.routes, uint64(len(op.Body))
 	at.withheld = p.withheld > 0 || r.withholds()
 	if op.Long {
-		at.placeless = t.expired
 		if refusal := h.refuseLong(p, op, t); refusal.Code.Refusal() {
 			t.refusedAsLong = true
 			return at, refusal
 		}
+		at.placeless = t.expired
 	}
 	if at.overfills = b.listOverfilledBy(p); at.overfills != nil && h.balks() {
 		t.pair = at.overfills
