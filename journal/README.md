@@ -66,6 +66,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [credit](credit.md): a destination grants a rate, and a call's timeout says how much of it may be used.
 - [sound-calls](sound-calls.md): six ways in which credit refused sound calls, what mending them costs a flood, and the targets for overload.
 - [waiting-unsaved](waiting-unsaved.md): a call that would not end in time waits at its gateway, and four designs of admission in one model.
+- [short-queues](short-queues.md): how an overloaded peer is kept to a short queue, whatever the timeouts.
 - [scouts](scouts.md): how a quiet pair finds room beside one that hangs or is busy.
 - [floods-check](floods-check.md): an independent check of credit and pulling links, and why no peer is held to the inboxes' allowance.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.

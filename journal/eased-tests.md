@@ -7,7 +7,7 @@ Several tests had been changed after they failed, or with the code that they tes
 | The audit's judge of stalls | Too lax in two ways, and too strict in three | [It states the ledger's rule](bugs/empty-block-counts-as-crowded.md). |
 | `TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6` | Its last assertion is the same. But under rules 8 its second wait is met at once, so nothing tested on real processes that rules 7 give the call back. | It runs under both, with the old waits under rules 7. |
 | The gateway's overload tests, for its own ledger | Eased with no need: their calls got timeouts of 10 or 50 s in place of ten minutes. | They have the old workload again, and pass. |
-| The same, for a peer | **Weaker, and the product with them.** With the old workload, a peer that is offered twice what it can do has calls 44 to 64 s late, where the test allowed 10. [Admission](waiting-unsaved.md) now saves whatever will end within its timeout. | Not restored, since that would undo the design. A call with a long timeout can wait far longer than under 0.7.0. |
+| The same, for a peer | **Weaker, and the product with them.** With the old workload, a peer that is offered twice what it can do has calls 44 to 64 s late, where the test allowed 10. [Admission](waiting-unsaved.md) now saves whatever will end within its timeout. | They have the old workload again, and count the wait in line too. The product [was mended](short-queues.md). |
 | `TestOneSlowBlockLimitsASurgeButNotWhatAPauseLeftR8` | Deleted with the guess that it tested. Its two halves are in the tests of a standstill and of a starved ledger, with no bound of one block. | Nothing |
 | `TestASlowSendHandlerIsSpreadOverBlocks` | Unchanged. Two causes in the product were [mended](bugs/lost-rounds-end-the-judging.md). | It passed 30 more runs on crowded cores. |
 | `TestAFarServerThatHangsIsSoonFoundThoughRequestsKeepComing` | Its first bound was written with the code, a minute before it was raised. Time is simulated, and the server is found after 3.3 round trips. | The bound is 3.5, in place of 4. |

@@ -86,7 +86,7 @@ Calls mostly wait for the next block. The last ledger serves the hot pair, and 9
 ## What it costs
 
 - **A flood's calls are slower.** Those of its first seconds wait for up to their timeout, and then take their usual time. A refusal comes that late too, until the overload is known.
-- **Long timeouts queue for long.** A peer that stays overloaded was kept to a queue of 1.5 s. Calls with long timeouts now fill two thirds of their timeout, or a window, before any is refused.
+- **Long timeouts queue for long.** A peer that stays overloaded was kept to a queue of 1.5 s. Calls with long timeouts now fill two thirds of their timeout, or a window, before any is refused. That was [undone](short-queues.md).
 - **A batch is answered with its slowest call,** so one that waits in line delays the answers to the others.
 
 ## What I got wrong

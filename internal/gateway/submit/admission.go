@@ -236,7 +236,7 @@ func (a *admission) backpressure(op *txn.Op, t *ticket, waits bool, now time.Tim
 				continue
 			}
 			f.noteTimeout(timeoutOf(op), now)
-			if waits && (f.refuses(t.service, f.open+f.inLine, f.inLine, false, now) > 0 ||
+			if waits && (f.refuses(t.service, f.open+f.inLine, f.inLine+f.beyond(), false, now) > 0 ||
 				t.tied && a.standsStill(w, now)) {
 				return a.backedUp(f, w.peer, to)
 			}
@@ -318,7 +318,8 @@ func (a *admission) observe(block *ledgerv1.Block, own reading, now time.Time) e
 	a.scouts.lapse(now)
 	if f := &a.ledger; own.passed > 0 && f.read(own, now) {
 		waiting := f.last.waiting
-		f.judge(&f.meter, load{f.open, waiting, f.open - waiting, waiting > 0, ledgerBurst}, now, a.limits)
+		l := load{calls: f.open, waiting: waiting, underway: f.open - waiting, queued: waiting > 0, proof: ledgerBurst}
+		f.judge(&f.meter, l, now, a.limits)
 	}
 	var granting []*peerFlow
 	for notice, err := range event.Notices(block.Notices) {

@@ -43,19 +43,22 @@ type model struct {
 	overtaking bool
 	// callee is the service that calls are offered to.
 	callee string
+	// offered has when each call came, by its position.
+	offered []time.Time
 
 	// These are since the last reset.
-	refused  map[string]int
-	refusal  *ferryv1.Failure
-	settled  int
-	slowest  time.Duration
-	mostHeld int
+	refused map[string]int
+	refusal *ferryv1.Failure
+	settled int
+	// slowest counts as a timeout does, and longest from the call's coming, with its wait in line.
+	slowest, longest time.Duration
+	mostHeld         int
 }
 
 type modelCall struct {
 	ticket
-	op              *txn.Op
-	admitted, saved time.Time
+	op                    *txn.Op
+	came, admitted, saved time.Time
 }
 
 func newModel(t *testing.T) *model {
@@ -74,15 +77,9 @@ func newHurried(t *testing.T) *model {
 	return m
 }
 
-// newShortOf has default timeouts for a ledger, whose own queue is short whatever they are.
-func newShortOf(t *testing.T, shortage string) *model {
-	if shortage == "the ledger" {
-		return newModel(t)
-	}
-	return newHurried(t)
+func (m *model) reset() {
+	m.refused, m.settled, m.slowest, m.longest, m.mostHeld = map[string]int{}, 0, 0, 0, 0
 }
-
-func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[string]int{}, 0, 0, 0 }
 
 func (m *model) offer(service, peer string, count int) {
 	op := &txn.Op{
@@ -96,7 +93,8 @@ func (m *model) offer(service, peer string, count int) {
 }
 
 func (m *model) take(op *txn.Op) {
-	t := m.ticketFor(op, m.box, 0)
+	t := m.ticketFor(op, m.box, uint64(len(m.offered)))
+	m.offered = append(m.offered, m.now)
 	if waits, failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
 		m.refused[op.Service]++
 		m.refusal = failure
@@ -106,7 +104,7 @@ func (m *model) take(op *txn.Op) {
 }
 
 func (m *model) hold(op *txn.Op, t ticket) {
-	m.held = append(m.held, modelCall{ticket: t, op: op, admitted: m.now})
+	m.held = append(m.held, modelCall{ticket: t, op: op, came: m.offered[t.position], admitted: m.now})
 }
 
 // turnLines follows a block.
@@ -188,6 +186,7 @@ func (m *model) answer() map[string]uint64 {
 		default:
 			passed[m.queueOf(call)]++
 			room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
+			m.longest = max(m.longest, m.now.Sub(call.came))
 		}
 		return true
 	})
@@ -225,7 +224,7 @@ func (m *model) run(seconds, rate int) {
 }
 
 // lateness is how much longer than an empty model's the slowest call took.
-func (m *model) lateness() time.Duration { return m.slowest - time.Second - m.way }
+func (m *model) lateness() time.Duration { return m.longest - time.Second - m.way }
 
 var shortages = map[string]func(m *model, room int){
 	"the ledger": func(m *model, room int) { m.blockRoom = room },
@@ -237,7 +236,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 		// The thin route has a few calls in a block.
 		for _, room := range []int{capacity, 3} {
 			for _, rate := range []int{room*11/10 + 1, room * 2, room * 10} {
-				m := newShortOf(t, name)
+				m := newModel(t)
 				shorten(m, room)
 				m.run(10, room/2)
 				m.run(90, rate)
@@ -260,7 +259,7 @@ func TestWhateverIsOverloadedStaysAtWorkBehindAShortQueueR8(t *testing.T) {
 }
 
 func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
-	m := newHurried(t)
+	m := newModel(t)
 	m.peerRoom = capacity
 	m.run(30, 2*capacity)
 	m.overtaking = true
@@ -273,7 +272,7 @@ func TestPromptPairsDoNotHideAnOverloadedPeersQueueR8(t *testing.T) {
 
 func TestALimitOpensSoonAfterItsShortageEnds(t *testing.T) {
 	for name, shorten := range shortages {
-		m := newShortOf(t, name)
+		m := newModel(t)
 		shorten(m, capacity)
 		m.run(10, capacity/2)
 		m.run(60, 3*capacity)
@@ -366,7 +365,7 @@ func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 1000 calls"},
 		"the peer":   {Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Message: "bank is answering more slowly"},
 	} {
-		m := newShortOf(t, name)
+		m := newModel(t)
 		shortages[name](m, capacity)
 		m.run(10, capacity/2)
 		for range 60 {

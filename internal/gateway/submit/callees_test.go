@@ -19,7 +19,7 @@ func (m *model) spread(prefix string, seconds, rate, callees int) {
 
 func TestManySlowCalleesSetNoLimitOnASoundOneP5(t *testing.T) {
 	for _, slow := range []int{8, 60} {
-		m := newHurried(t)
+		m := newModel(t)
 		m.peerRoom = 6
 		m.spread("slow", 10, 3, slow)
 		m.spread("slow", 20, 100, slow)
@@ -38,7 +38,7 @@ func TestManySlowCalleesSetNoLimitOnASoundOneP5(t *testing.T) {
 func TestManyCalleesLetInNoOverloadR8(t *testing.T) {
 	for _, callees := range []int{20, 1000} {
 		for _, times := range []int{2, 10} {
-			m := newHurried(t)
+			m := newModel(t)
 			m.peerRoom = capacity
 			m.spread("s", 10, capacity/2, callees)
 			m.spread("s", 100, times*capacity, callees)

@@ -28,7 +28,7 @@ func TestAWayThatGrowsLongerIsNoOverloadP5(t *testing.T) {
 
 func TestAnOverloadedPeerThatIsFarAwayStaysAtWorkR8(t *testing.T) {
 	for _, way := range []time.Duration{6 * time.Second, 17 * time.Second} {
-		m := newHurried(t)
+		m := newModel(t)
 		m.peerRoom, m.way = capacity/10, way
 		m.run(300, capacity/5)
 		m.reset()
@@ -41,7 +41,7 @@ func TestAnOverloadedPeerThatIsFarAwayStaysAtWorkR8(t *testing.T) {
 
 func TestAPeerThatLosesCapacityIsNotTakenToBeFarAwayR8(t *testing.T) {
 	for _, room := range []int{capacity / 2, capacity / 4, capacity / 10} {
-		m := newHurried(t)
+		m := newModel(t)
 		m.peerRoom = capacity
 		m.run(10, capacity/2)
 		m.run(60, 2*capacity)
@@ -56,7 +56,7 @@ func TestAPeerThatLosesCapacityIsNotTakenToBeFarAwayR8(t *testing.T) {
 }
 
 func TestASlowCalleeSetsNoLimitOnAnotherP5(t *testing.T) {
-	m := newHurried(t)
+	m := newModel(t)
 	m.peerRoom, m.callee = 1, "slow"
 	m.run(60, 3)
 	m.reset()
@@ -73,7 +73,7 @@ func TestASlowCalleeSetsNoLimitOnAnotherP5(t *testing.T) {
 }
 
 func TestAPeerThatIsOverloadedByCalleesWithOneCallEachIsLimitedR8(t *testing.T) {
-	m := newHurried(t)
+	m := newModel(t)
 	m.peerRoom = capacity
 	m.run(10, capacity/2)
 	for second := range 120 {
@@ -151,7 +151,7 @@ func TestALedgerThatLosesBatchesForSecondsRefusesNothingP5(t *testing.T) {
 func TestWhatSlowsDownForGoodIsSoonLimitedR8(t *testing.T) {
 	const rate = capacity / 5
 	for name, shorten := range shortages {
-		m := newShortOf(t, name)
+		m := newModel(t)
 		m.run(10, rate)
 		shorten(m, rate/5)
 		if m.run(12, rate); len(m.refused) == 0 {

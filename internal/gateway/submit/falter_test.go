@@ -12,11 +12,7 @@ import (
 // refusedOfWorker offers a worker so many calls in each second, and counts the refusals. The worker answers as many as
 // the list says. Its queue is stated from a given second on, and the route always carries other calls too.
 func refusedOfWorker(t *testing.T, rate, statedFrom int, answers []int) int {
-	return offerWorker(newModel(t), rate, statedFrom, answers)
-}
-
-func offerWorker(m *model, rate, statedFrom int, answers []int) int {
-	open := 0
+	m, open := newModel(t), 0
 	m.callee = "shop"
 	for second, most := range answers {
 		m.offer("till", "bank", rate)
@@ -34,7 +30,7 @@ func offerWorker(m *model, rate, statedFrom int, answers []int) int {
 		route := event.Notice{Kind: event.Backlog, Peer: "bank", Queue: event.Queue{Open: 4, Passed: q.Passed + 1}}
 		block.Notices = route.AppendTo(block.Notices)
 		if err := m.observe(&block, reading{}, m.now); err != nil {
-			m.Fatal(err)
+			t.Fatal(err)
 		}
 		m.turnLines()
 	}
@@ -62,6 +58,15 @@ func TestAWorkerThatFaltersHasNoCallRefusedR8(t *testing.T) {
 	}
 }
 
+// Each call counts as waiting for 9 s, as where blocks and their finality are slow.
+func TestAWorkerWhoseVotesAreSlowToLandHasNoCallRefusedR8(t *testing.T) {
+	const rate, lag = 60, 9
+	answers := slices.Concat(slices.Repeat([]int{0}, lag), slices.Repeat([]int{rate}, 100))
+	if refused := refusedOfWorker(t, rate, 0, answers); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
 func TestAFewCallsToAWorkerThatStartsSlowlyAreNotRefusedR8(t *testing.T) {
 	if refused := refusedOfWorker(t, 10, 0, []int{0, 1, 1, 1, 1, 30, 30, 30}); refused > 0 {
 		t.Errorf("%d were refused", refused)
@@ -72,9 +77,8 @@ func TestAWorkerThatStaysSlowIsLimitedWithinTenSecondsR8(t *testing.T) {
 	for _, rate := range []int{6, 600} {
 		for _, statedFrom := range []int{0, 20} {
 			answers := slices.Concat(slices.Repeat([]int{rate}, 20), slices.Repeat([]int{rate / 6}, 10))
-			m := newHurried(t)
-			if offerWorker(m, rate, statedFrom, answers)+m.peers["bank"].inLine < rate {
-				t.Errorf("at %d calls a second, stated from %d s, it still saves them", rate, statedFrom)
+			if refusedOfWorker(t, rate, statedFrom, answers) == 0 {
+				t.Errorf("at %d calls a second, stated from %d s, none was refused", rate, statedFrom)
 			}
 		}
 	}

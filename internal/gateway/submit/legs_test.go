@@ -12,7 +12,7 @@ import (
 func TestADealCountsInTheFlowsOfEachLegInAnyOrderR8(t *testing.T) {
 	legs := []contract.Leg{{To: txn.AddressOf("bank/desk")}, {To: txn.AddressOf("customs/desk")}}
 	for range 2 {
-		m, deal := newHurried(t), &txn.Op{Kind: txn.Send, Service: "busy"}
+		m, deal := newModel(t), &txn.Op{Kind: txn.Send, Service: "busy"}
 		slices.Reverse(legs)
 		deal.SetLegs(legs)
 		unsaved := func() [2]int {

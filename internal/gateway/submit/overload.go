@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// An overload is a queue of unsaved calls that has kept growing until its last call would not be saved in time. It then
-// takes only as many as keep its stretch at work, since a longer queue would save no more. A burst and an outage leave
-// long queues too, but those drain, and refuse nothing.
+// An overload is a queue of calls, saved or not, that has kept growing until its last call would wait for long. It then
+// takes only as many as keep its stretch at work, since a longer queue would pass no more. A burst and an outage leave
+// long queues too, but those drain, and refuse nothing. See journal/short-queues.md.
 type overload struct {
 	// grown is for how long the queue has grown, less the time for which it has shrunk.
 	grown time.Duration
@@ -27,16 +27,25 @@ type overload struct {
 type load struct {
 	// calls counts them all. Of the unsaved ones, some are waiting for their turn, and some are underway.
 	calls, waiting, underway int
+	// beyond counts the saved ones that are stated to wait.
+	beyond int
 	// queued says that the stretch does not keep up with them, and proof for how long that must get worse.
 	queued bool
 	proof  time.Duration
+	// patience is a wait that is no overload, if the way is so long that the usual one would be too short.
+	patience time.Duration
 }
 
-// judge follows the end of a meter's period.
-func (o *overload) judge(m *meter, l load, now time.Time, limits Limits) {
+// gain is how many more calls were offered in a period than passed.
+func (o *overload) gain(l load) int { return l.calls + o.spilled - o.earlier }
+
+// judge follows the end of a meter's period, and reports whether the queue has grown in it.
+func (o *overload) judge(m *meter, l load, now time.Time, limits Limits) (grows bool) {
 	// One long period is likelier to be a pause than a sign of anything.
 	spacing := min(m.span, longestSpacing)
-	switch grows := l.calls+o.spilled >= o.earlier-m.last.passed/standingParts; {
+	gain := o.gain(l)
+	grows = l.queued && gain >= -m.last.passed/standingParts
+	switch {
 	case !l.queued:
 		o.grown = 0
 	case grows:
@@ -53,15 +62,17 @@ func (o *overload) judge(m *meter, l load, now time.Time, limits Limits) {
 	// A block that has passed little for want of calls lowers the pace, and must not leave the next with fewer still.
 	most := max(leastLimit, l.underway+slices.Max(o.passes[:])+m.passing(kept))
 	switch {
-	case o.most > 0 && now.Sub(o.refused) < o.stay:
+	// A queue that has just been cut refills for a while before it refuses again.
+	case o.most > 0 && (now.Sub(o.refused) < o.stay || gain > 0 && l.beyond > 0):
 		o.most = most
-	case o.grown == l.proof && l.waiting > max(most, m.passing(inTime(answerPatience))):
+	case o.grown == l.proof && l.waiting+l.beyond > max(most, m.passing(max(inTime(answerPatience), l.patience))):
 		o.most, o.refused, o.ceiling = most, now, 2*l.calls
 	default:
 		o.most = 0
 	}
 	saved := l.calls - l.waiting - l.underway
 	o.ceiling = min(max(o.ceiling, saved+2*most), max(l.calls, saved+most)+most)
+	return grows
 }
 
 // A flow is a stretch that may be overloaded.
@@ -78,9 +89,9 @@ func (f *flow) limit(now time.Time) int {
 	return f.most
 }
 
-// refuses counts a service's call that finds so many calls, of which some are unsaved. It returns the limit that the
+// refuses counts a service's call that finds so many calls, of which some are queued. It returns the limit that the
 // call is beyond, or zero. One that lags has only half of the limit while others are refused.
-func (f *flow) refuses(service *Usage, calls, unsaved int, lags bool, now time.Time) int {
+func (f *flow) refuses(service *Usage, calls, queued int, lags bool, now time.Time) int {
 	limit := f.limit(now)
 	if limit == 0 && f.grown == 0 {
 		return 0
@@ -88,7 +99,7 @@ func (f *flow) refuses(service *Usage, calls, unsaved int, lags bool, now time.T
 	if lags && now.Sub(f.refusedPrompt) < f.stay {
 		limit -= limit / 2
 	}
-	if spared := f.offer(service, calls, f.passing(paceMemory)); spared || limit == 0 || unsaved < limit {
+	if spared := f.offer(service, calls, f.passing(paceMemory)); spared || limit == 0 || queued < limit {
 		return 0
 	}
 	if f.spilled, f.refused = f.spilled+1, now; !lags {

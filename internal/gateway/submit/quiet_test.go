@@ -10,13 +10,12 @@ import (
 func TestARareCallIsSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
-		m := newShortOf(t, name)
-		m.timeout *= 5
+		m := newModel(t)
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 400 {
 			if second == 300 {
-				m.slowest = 0 // The calls that got in at the onset have ended.
+				m.longest = 0 // The calls that got in at the onset have ended.
 			}
 			for i := range floods {
 				m.offer(fmt.Sprint("busy", i), "bank", 2)
@@ -35,8 +34,7 @@ func TestARareCallIsSparedBesideManyFloodsR8(t *testing.T) {
 func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 	const room = 10
 	for name, shorten := range shortages {
-		m := newShortOf(t, name)
-		m.timeout *= 5
+		m := newModel(t)
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {
@@ -58,8 +56,7 @@ func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
 	for name, shorten := range shortages {
-		m := newShortOf(t, name)
-		m.timeout *= 5
+		m := newModel(t)
 		shorten(m, room)
 		m.run(10, room/2)
 		for second := range 200 {

@@ -30,6 +30,9 @@ type remoteFlow struct {
 	sufficed time.Time
 	// behind says that a call has been late, and that the flow has yet to catch up with those in line.
 	behind bool
+	// grew is for the last period. outrun says that two running did, which no pause explains, and that the queue has
+	// not shrunk back since.
+	grew, outrun bool
 	// shortest is the shortest timeout in use, which was last seen then.
 	shortest time.Duration
 	seen     time.Time
@@ -73,6 +76,10 @@ func (f *remoteFlow) hasRoom(call request, now time.Time) bool {
 // otherwise only what it has shown.
 func (f *remoteFlow) room(call request, now time.Time) int {
 	timeout := call.timeout
+	// Saved calls cannot be refused, so a long timeout would let a growing queue hide its overload for minutes.
+	if f.outrun && f.isQueued(now) || f.limit(now) > 0 {
+		timeout = min(timeout, max(answerPatience, 3*f.trip))
+	}
 	if timeout >= longTimeout && (!f.behind || f.isSilent(now)) {
 		return math.MaxInt
 	}
@@ -135,9 +142,23 @@ func (f *remoteFlow) take(r reading, now time.Time, limits Limits) {
 	if f.trip == 0 || f.took < f.trip || now.Sub(f.sufficed) > 2*f.took+f.span {
 		f.trip = max(f.took, sourceSteps*limits.saving())
 	}
-	l := load{calls: f.open + f.inLine, queued: f.behind || f.inLine > 0, proof: peerBurst}
+	l := load{calls: f.open + f.inLine, beyond: f.beyond(), proof: peerBurst}
 	if now.Sub(f.full) <= f.span {
 		l.waiting = f.inLine
 	}
-	f.judge(&f.meter, l, now, limits)
+	// A worker that keeps up still has calls waiting, and many if its blocks are slow. So those must also be growing.
+	deep := f.last.waiting > f.passing(max(limits.tolerated(), f.trip/2)) && f.gain(l) > 0
+	if l.queued = f.inLine > 0 || f.behind; l.beyond > 0 {
+		l.queued, l.patience = f.inLine > 0 || deep, f.trip*3/2
+	}
+	grew := f.judge(&f.meter, l, now, limits) && (deep || f.inLine > 0)
+	f.grew, f.outrun = grew, grew && f.grew || f.outrun && f.grown > 0
+}
+
+// beyond counts the saved calls that are part of its queue. Short timeouts keep those few, and a peak needs the slack.
+func (f *remoteFlow) beyond() int {
+	if f.shortest <= answerPatience {
+		return 0
+	}
+	return f.last.waiting
 }

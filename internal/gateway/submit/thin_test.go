@@ -29,7 +29,7 @@ func (m *model) thinBlock(notices ...byte) {
 
 func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 	for _, callee := range []string{"any", "slow"} {
-		m := newHurried(t)
+		m := newModel(t)
 		m.callee, m.peerRoom = callee, 3
 		if m.run(30, 6); len(m.refused) == 0 {
 			t.Fatalf("%s has no limit", callee)
@@ -54,7 +54,7 @@ func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 
 // A receipt that says Pending makes no outcome, so its block gives a notice however few calls there are.
 func TestALimitEndsWithAQueueWhoseLastCallsAreDeferred(t *testing.T) {
-	m := newHurried(t)
+	m := newModel(t)
 	m.callee, m.peerRoom = "slow", 3
 	if m.run(30, 6); len(m.refused) == 0 {
 		t.Fatal("the callee has no limit")

@@ -91,6 +91,7 @@ const fast, slow = 200 * time.Millisecond, time.Second
 var (
 	payments = conditions{payments: 50, hub: 4000, worker: 800, granted: 40000, way: fast}
 	mixed    = conditions{payments: 20, notes: 30, hub: 800, worker: 4000, granted: 40000, way: fast}
+	notes    = conditions{notes: 50, hub: 800, granted: 40000, way: fast}
 	thin     = conditions{payments: 2, hub: 4000, worker: 40, granted: 40000, way: fast}
 	// These blocks are the limit.
 	small = conditions{payments: 37, hub: 1400, worker: 4000, granted: 1000, way: slow}
@@ -118,8 +119,8 @@ var peaks = []trouble{
 	{"a cut-off", 8, fast, payments, times(2.5), 12 * time.Second, 0},
 	{"a thin cut-off", 8, fast, thin, times(3), 10 * time.Second, 0},
 	{"a manifest", 8, fast, mixed, func(c *conditions) { c.moreNotes = 900 }, 4 * time.Second, 0},
-	{"a flood of notes alone", 8, fast, conditions{notes: 50, hub: 800, granted: 40000, way: fast}, times(5),
-		20 * time.Second, 0},
+	{"a burst of notes alone", 8, fast, notes, times(5), 6 * time.Second, 0},
+	{"a long run of notes", 8, fast, notes, times(2.4), 20 * time.Second, 0},
 	{"a pause of the hub", 8, fast, payments, hubDown, 6 * time.Second, 0},
 	{"a pause of the members", 8, fast, payments, func(c *conditions) { c.membersDown = true }, 6 * time.Second, 0},
 	{"a worker that crawls", 8, fast, payments, func(c *conditions) { c.worker = 100 }, 5 * time.Second, 0},
@@ -158,6 +159,15 @@ func TestNoCallIsRefusedThatWouldEndInTimeR8(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFloodWithLongTimeoutsIsKeptToAShortQueueR8(t *testing.T) {
+	tr := trouble{"a flood of notes alone", 8, fast, notes, times(5), 20 * time.Second, 0}
+	for seed := range seeds {
+		if s := tr.play(t, seed); s.expired > 0 || s.p999 >= 10*time.Second || s.lastRefusal > 10*time.Second {
+			t.Error(s)
+		}
 	}
 }
 
