@@ -21,6 +21,8 @@ type Account struct {
 type SummedRun struct {
 	Suspect
 	Sum uint32
+	// KeysBefore counts the calls that earlier runs of the block have made, which its own calls' keys go on from.
+	KeysBefore uint64
 }
 
 func (s *service) isBuiltIn() bool { return s.Contract == Echo || s.Contract == Worker }
@@ -34,7 +36,8 @@ func (b *Block) traces(service string) bool {
 func (h *handlerContext) beginTrace() {
 	if b := h.block; b.traces(h.service) {
 		b.sumEffects(nil)
-		b.env.Account.Runs = append(b.env.Account.Runs, SummedRun{Suspect: h.named().Suspect()})
+		run := SummedRun{Suspect: h.named().Suspect(), KeysBefore: b.brokerKeys}
+		b.env.Account.Runs = append(b.env.Account.Runs, run)
 	}
 }
 

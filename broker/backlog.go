@@ -25,7 +25,7 @@ const (
 
 // backlogs is one block's account of them.
 type backlogs struct {
-	// putOff are the ready pairs whose services have had their time.
+	// putOff are the ready pairs whose services have had their time, or that rest.
 	putOff  []*pair
 	heard   map[*peerRoutes]*heardQueues
 	granted map[*peerRoutes]route.Grant
@@ -91,8 +91,11 @@ func (b *Block) setAside(r *peerRoutes) (aside uint64, callees []route.Queue) {
 		}
 	}
 	for _, p := range b.backlogs.putOff {
-		if p.routes == r && !p.source {
-			aside += p.received - p.done
+		if p.routes != r || p.source {
+			continue
+		}
+		// A pair that rests waits for no time of its callee's, so it is like one that is not ready.
+		if aside += p.received - p.done; !b.restsHead(p) {
 			waiting[p.name.To] += p.received - p.done
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Before rules 8 the ledger times every call that a gateway says is in hand, and begins the limit again when the call
-// changes hands. Nothing here runs under later rules. See journal/renewals.md.
+// changes hands. Only inheritCustody runs under later rules. See journal/renewals.md.
 
 // custody says who has a pair's first call.
 type custody struct {
@@ -124,6 +124,15 @@ func (b *Block) followCustody(p *pair) {
 	case !p.handedOver() && len(w.Crew) == 0 && name != 0 && w.attendedMs < nowMs:
 		// No gateway will say when this holder got the call.
 		b.renew(p, nowMs)
+	}
+}
+
+// inheritCustody has a call that was waiting under rules 7 go on with its holder and its renewals.
+func (b *Block) inheritCustody(p *pair) {
+	if c, t := &p.custody, &p.tries; c.holder != 0 {
+		t.holder, t.count, t.sinceMs = c.holder, max(t.count, c.renewals), max(t.sinceMs, c.renewedMs)
+		c.holder = 0
+		b.touch(p)
 	}
 }
 

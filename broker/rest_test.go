@@ -123,3 +123,10 @@ func TestR17ARestChangesNothingUnderRules7(t *testing.T) {
 	f.roundTrip()
 	f.runs(f.b, "run1")
 }
+
+func TestR8APairThatRestsIsNoBacklogOfItsCallee(t *testing.T) {
+	f := acquainted(t, brokertest.Terms())
+	f.b.Env.Rests = []broker.Rest{{Call: skip.Call{Handler: "Execute", Pair: appToApp}}}
+	f.a.Do(append(f.calls(0, many("ok", 100)...), f.calls(1, many("ok", 30)...)...)...)
+	f.equal(f.backlogs(), []event.Queue{{Passed: 30}})
+}

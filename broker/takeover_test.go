@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -26,6 +27,31 @@ func TestACopyThatTakesOverACallHasAWholeStallLimitW6(t *testing.T) {
 	f.b.Do(ballotOf(second))
 	f.equal(f.jobsOn(0).Inbound, uint64(1))
 	f.equal(f.jobsOn(0).Rollback, uint64(0))
+}
+
+func TestAnUpgradeNeitherRenewsNorShortensAStallLimitW6(t *testing.T) {
+	for holders := uint32(1); holders <= 2; holders++ {
+		f := newFixtureUnder(t, brokertest.Terms(), registry.GuardedRules-1)
+		f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 100, 0)...)...)
+		f.b.Step(f.a.Pending(f.b)...)
+		// Each takes the baton by a vote on another pair, and is then silent for two thirds of the limit.
+		for name := range holders {
+			f.b.Do(f.yeses(f.newShift(name+1), 1, 0)[0])
+			for range stallBlocks * 2 / 3 {
+				f.b.Step()
+			}
+		}
+		renewals := f.jobsOn(0).Renewals
+		upgrade := registry.Upgrade{Versions: registry.Versions{Rules: registry.GuardedRules}}
+		f.b.Admin(registry.Change{Upgrade: &upgrade})
+		f.b.Step()
+		f.b.Step()
+		f.equal(f.jobsOn(0).Renewals, renewals)
+		had := stallBlocks*2/3 + 3 + f.blocksUntilStalled(func(int) []txn.Op { return nil })
+		if had < stallBlocks || had > stallBlocks+3 {
+			t.Errorf("the last of %d holders had %d blocks, and the limit is %d", holders, had, stallBlocks)
+		}
+	}
 }
 
 func renewalOf(vote txn.Op, endsRound bool) txn.Op {

@@ -108,6 +108,7 @@ func (b *Block) followHolder(p *pair) {
 		b.followCustody(p)
 		return
 	}
+	b.inheritCustody(p)
 	w, t := b.worker(p.name.To), &p.tries
 	if name := w.holder(p).Name(); name != t.holder {
 		t.holder = name

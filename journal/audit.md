@@ -671,7 +671,7 @@ No run showed a lost, repeated or split call.
 
 ## Under rules 8
 
-The script no longer built, since two of the statements that it marks had been rewritten. With that mended, these ran on `2bbc5459` with their disks in memory, beside other work on 32 cores.
+The script no longer built, since two of the statements that it marks had been rewritten. `TestTheHostsScriptFindsAllThatItPatches` now notices that. With it mended, these ran on `2bbc5459` with their disks in memory, beside other work on 32 cores.
 
 | Schedule | Load | Calls saved | Result |
 |---|---|---|---|
@@ -682,4 +682,10 @@ The script no longer built, since two of the statements that it marks had been r
 The blocks around a power cut have no outcome, so it charged each whole outage to the call. In one case blocks 354 and 356 were 1,995 ms apart, and in the other blocks 466 and 472 were 2,437 ms apart.
 
 It now counts a whole interval for each block with no date, and treats the lateness that is left as one block's. So it excuses nothing new while a ledger is on time. Where several such blocks in a row are each a little late, it excuses up to 250 ms more for each than the rule does.
-The same history then broke no promise, and the planted faults of the judge's tests are still caught. The held pair under rules 7 may have had the same cause, but its data is gone.
+A model that did not write the change read it, and accepted it. The same history then broke no promise, and the planted faults of the judge's tests are still caught. The held pair under rules 7 may have had the same cause, but its data is gone.
+
+**A second run of `--aimed` failed on five silences,** the longest of 39.6 s. It had the new judge, at a load of 114 to 244, and afterwards tasks still waited for a core 65% of the time. It broke no other promise.
+In the first silence the script's own start of the validators came 6 s late, and the next power cut on time. In the longest ones, a replaced validator was still copying 286 MB of state when a second was replaced, which left two of four.
+That copy took 19 s undisturbed, and the power failed every 13 s. It did go on after each restart, and both ledgers went on once the copies were whole. The first run had the same schedule and none of these silences.
+
+`--upgrade` still began with 0.6.0, and now begins with 0.7.0. At a load of about 160 it failed on [a bug](bugs/upgrade-renews-a-stall-limit.md) in the first block of rules 8, and broke no other promise.

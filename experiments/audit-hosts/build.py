@@ -8,7 +8,7 @@ from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
 # The release that each schedule of an upgrade begins with.
-RELEASES = {"--upgrade": "56d5d291"}
+RELEASES = {"--upgrade": "d3d813ff"}
 
 SHIFTER = """package main
 
@@ -93,7 +93,8 @@ def build_released(commit: str) -> None:
        " && go -C source build -o $PWD/released ./harness/audit && rm -r source")
 
 
-def build(mode: str, collect: bool) -> None:
+def patched(mode: str, collect: bool) -> dict[Path, str]:
+    """Returns the text of each file that differs in the build, and fails if a place to patch is gone."""
     source = Path(sh(f"go -C {ROOT} env GOROOT").strip()) / "src"
     texts = {ROOT / "harness" / program / "shift.go": SHIFTER for program in ("audit", "auditliar")}
 
@@ -119,8 +120,12 @@ def build(mode: str, collect: bool) -> None:
         patch(ROOT / COMET / "parcels.go", "const leastCollected = ", "const leastCollected = 4 // not ")
     for file, sync in BUGS.get(mode, []):
         patch(ROOT / file, sync, "error(nil)")
+    return texts
+
+
+def build(mode: str, collect: bool) -> None:
     overlay = {}
-    for n, (path, text) in enumerate(texts.items()):
+    for n, (path, text) in enumerate(patched(mode, collect).items()):
         overlay[str(path)] = os.path.abspath(f"overlay{n}.txt")
         Path(overlay[str(path)]).write_text(text)
     Path("overlay.json").write_text(json.dumps({"Replace": overlay}))

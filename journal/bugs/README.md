@@ -584,6 +584,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
+- [outvoted-node-is-told-to-vouch](outvoted-node-is-told-to-vouch.md): A node that had run a block wrongly was told to vouch.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overlapping-moves-both-succeed](overlapping-moves-both-succeed.md): Of two moves of the archive that overlapped, the last named a bucket that no node used.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
@@ -653,6 +654,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [python-caller-clears-by-anothers-call](python-caller-clears-by-anothers-call.md): The Python caller cleared a row by another's call.
 - [python-caller-dies-on-an-outcome](python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
 - [python-worker-cannot-keep-up](python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
+- [quarantined-calls-shut-out-other-pairs](quarantined-calls-shut-out-other-pairs.md): The calls behind a quarantined one shut out the service's other pairs.
 - [queries-of-one-service-stop-every-app](queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
 - [queries-wait-in-no-order](queries-wait-in-no-order.md): Queries waited in no order, and some were never served.
 - [questions-swamp-a-thin-link](questions-swamp-a-thin-link.md): Questions to a source swamped a thin link.
@@ -931,6 +933,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [small-requests-decode-to-gigabytes](small-requests-decode-to-gigabytes.md): Small requests decoded to gigabytes.
 - [snapshot-with-its-bucket-forgets-saved-calls](snapshot-with-its-bucket-forgets-saved-calls.md): A snapshot that took the bucket back too denied a saved call, and gave its index again.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
+- [sound-service-is-quarantined-for-another](sound-service-is-quarantined-for-another.md): A sound service was quarantined for another's fault.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-counts-in-a-move](spare-counts-in-a-move.md): A spare counted as a validator in a move of the bucket.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
@@ -1033,6 +1036,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-counts-spares-as-validators](upgrade-counts-spares-as-validators.md): `admin upgrade --without` counted spares as validators.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
+- [upgrade-renews-a-stall-limit](upgrade-renews-a-stall-limit.md): The upgrade to rules 8 renewed the stall limit of each waiting call.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
 - [upload-outlasts-its-token](upload-outlasts-its-token.md): An upload went on after its token was removed.

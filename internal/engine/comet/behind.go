@@ -109,7 +109,7 @@ func (n *node) ownChain() hindsight.Chain {
 	}
 	return hindsight.Chain{
 		Tip: n.tip(), Began: n.began, Block: block, TimeMs: last.GetTimeUnixMs(), Unseated: n.unseated,
-		Generation: n.cfg.generation, RetiredAfter: n.catchup.RetiredAfter,
+		Generation: n.cfg.generation, RetiredAfter: n.catchup.RetiredAfter, Unattested: len(n.chain.unattested) > 0,
 	}
 }
 

@@ -201,6 +201,42 @@ func TestValidatorsThatWouldSplitDecideOtherBlocks(t *testing.T) {
 	s.save(0)
 }
 
+func TestASoundServiceIsNotQuarantinedForTheKeysThatAnotherHasTaken(t *testing.T) {
+	onward := contract.Request{To: contract.Address{Ledger: "port", Service: "pay"}, Lane: 7}
+	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
+		sound := cfg.Genesis.Services[0]
+		sound.Name, sound.Contract = "sound", "sound"
+		cfg.EmptyBlocks, cfg.Genesis.Services = false, append(cfg.Genesis.Services, sound)
+		cfg.Genesis.Services[0].Contract = "fickle"
+		cfg.Contracts = map[string]contract.Contract{
+			"fickle": {Send: func(ctx contract.Context, c contract.Call) (err error) {
+				if node >= 2 && string(c.Payload) == "odd" {
+					_, err = ctx.Send(onward)
+				}
+				return err
+			}},
+			"sound": {Send: func(ctx contract.Context, _ contract.Call) error {
+				call, err := ctx.Send(onward)
+				ctx.Set("escrow/"+call.Key, []byte{1})
+				return err
+			}},
+		}
+	})
+	s.settle()
+	odd, good := s.nextCall(), s.nextCall()
+	odd.Body, odd.Lane, good.Service = []byte("odd"), 1, "sound"
+	client := s.gateway(0)
+	var results []event.Result
+	s.until("the odd call is refused", func() bool {
+		var err error
+		_, results, err = client.Transact(s.ctx, odd, good)
+		return err == nil && strings.Contains(results[0].Detail, "quarantined")
+	})
+	if results[1].Code.Refusal() {
+		t.Errorf("the sound service's call is refused: %+v", results[1])
+	}
+}
+
 // A proposer that lies can do the same, and so can a result that a quorum had by chance and cannot make again.
 func TestValidatorsThatSplitInABlockWhichIsDecidedAllTheSameGoOn(t *testing.T) {
 	s := splitting(t, 2, new(atomic.Bool))

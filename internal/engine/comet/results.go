@@ -22,7 +22,8 @@ func resultOf(manifest hash, account *broker.Account) *decide.Result {
 	}
 	result := &decide.Result{Manifest: manifest, Sum: account.Sum}
 	for _, run := range account.Runs[:min(len(account.Runs), mostTraced)] {
-		name := crc32.ChecksumIEEE(skip.AppendCall(nil, run.Call))
+		// Only runs of one name are compared. A sound one differs too if it is given other keys, and is not to blame.
+		name := crc32.ChecksumIEEE(skip.AppendCall(binary.BigEndian.AppendUint64(nil, run.KeysBefore), run.Call))
 		result.Runs = append(result.Runs, decide.RunSum{Name: uint16(name), Did: uint16(run.Sum)})
 	}
 	return result

@@ -24,6 +24,8 @@ type Chain struct {
 	// Began is the height at which this run began. Data from before then may be the true rival of a newer history.
 	Began uint64
 	Block func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
+	// Unattested says that the node holds no attestation of its last block.
+	Unattested bool
 	// TimeMs is that of the last block. Unseated, if set, lists where the history ended before each reseating.
 	TimeMs   int64
 	Unseated func() []Tip
@@ -60,6 +62,9 @@ func (s *Search) compare(ctx context.Context, own Chain, source string, untruste
 		} else if block, err := own.Block(ctx, proof.Height); err != nil {
 			open = fmt.Errorf("%w: %w", errUnread, err)
 		} else if proof.precedes(block) || !proof.isOf(block) && (isUnseated || proof.Height > own.Began) {
+			if own.Unattested && proof.Height == own.Height && proof.timeMs == block.GetTimeUnixMs() && !isUnseated {
+				return nil, errors.Join(outvotedError{proof}, s.keepRival(proof.Source, proof.Attestation))
+			}
 			return nil, s.rival(proof)
 		}
 	}
@@ -102,6 +107,17 @@ func (s *Search) rival(proof *Proof) error {
 		"data that has that block, or give up its calls with `ferry vouch`", ErrRival, proof.Source, proof.Height),
 		s.keepRival(proof.Source, proof.Attestation))
 }
+
+// outvotedError is an ErrRival for the very block that a quorum has attested, which this node ran differently and has
+// shown to nobody. The ledger has one history, and a vouch would give up its calls.
+type outvotedError struct{ *Proof }
+
+func (e outvotedError) Error() string {
+	return fmt.Sprintf("this node executed block %d differently from the quorum that attested it, as %s shows: "+
+		"give it the same program as they have, move its data aside, and start it", e.Height, e.Source)
+}
+
+func (outvotedError) Is(target error) bool { return target == ErrRival }
 
 // CheckRival fails if an earlier run ended with ErrRival, and the node still has the same history.
 func (s *Search) CheckRival(ctx context.Context, own Chain) error {
