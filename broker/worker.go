@@ -23,7 +23,8 @@ const (
 type voting struct {
 	// Calls with an earlier deadline are not offered. It changes only together with the round.
 	cutoffMs int64
-	// marginMs is the time that the last late round gave the next. It is zero once a vote has decided a call.
+	// marginMs is the time that the last late round gave the next. It is zero once a vote has decided a call, or a
+	// gateway that keeps the margin itself has passed one.
 	marginMs int64
 	// late means that a void vote has come since the cutoff passed.
 	late    bool
@@ -209,6 +210,8 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 	switch {
 	case reason == contract.Executed || reason == contract.Refused || reason == contract.Pending:
 		p.marginMs, p.late = 0, false
+	case m.voted && m.answer == txn.Passes && service != nil && b.leavesMarginToGateway(service):
+		p.marginMs = 0
 	case m.voted && !m.accepts():
 	case call.DeadlineMs < p.cutoffMs || m.doom != contract.Executed && m.hiddenFrom <= p.round:
 		// It was not offered in this round.
@@ -216,11 +219,20 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 		p.round++
 		p.takeBack()
 		p.cutoffMs = max(p.cutoffMs, b.clockMs)
-		if reason == contract.Expired && (m.voted || p.late) && service != nil && !b.leavesMarginToGateway(service) {
-			first := max(firstMarginBlocks*b.env.Interval, leastMargin)
-			p.marginMs = min(max(2*p.marginMs, first.Milliseconds()), service.StallLimit().Milliseconds())
-			p.cutoffMs, p.late = max(p.cutoffMs, b.clockMs+p.marginMs), false
+		if reason == contract.Expired && (m.voted || p.late) && service != nil {
+			b.giveMargin(p, service)
 		}
+	}
+}
+
+// giveMargin follows a late round. A gateway has one round in which to pass calls itself. If its ballots take longer
+// than the next expiry, as where blocks wait for finality, its passes are as void as its votes.
+func (b *Block) giveMargin(p *pair, s *service) {
+	waits := p.marginMs == 0 && b.leavesMarginToGateway(s)
+	first := max(firstMarginBlocks*b.env.Interval, leastMargin)
+	p.marginMs, p.late = min(max(2*p.marginMs, first.Milliseconds()), s.StallLimit().Milliseconds()), false
+	if !waits {
+		p.cutoffMs = max(p.cutoffMs, b.clockMs+p.marginMs)
 	}
 }
 

@@ -45,6 +45,11 @@ func (f *fixture) newShift(name uint32) txn.Shift { return f.b.View().Baton("wor
 // serve runs both ledgers with a worker that accepts everything, and whose votes take lag blocks to land.
 // In each block, step gives a's operations and says whether the relays work.
 func (f *fixture) serve(blocks, lag int, step func(block int) (ops []txn.Op, carried bool)) {
+	f.serveWith(func(votes ...txn.Op) txn.Op { return votes[0] }, blocks, lag, step)
+}
+
+// serveWith casts each vote in some form.
+func (f *fixture) serveWith(form func(...txn.Op) txn.Op, blocks, lag int, step func(int) ([]txn.Op, bool)) {
 	shift, landing := f.newShift(1), map[int][]txn.Op{}
 	var last txn.Op
 	for block := range blocks {
@@ -54,6 +59,9 @@ func (f *fixture) serve(blocks, lag int, step func(block int) (ops []txn.Op, car
 		}
 		if landing[block+lag-1] = votes; len(votes) > 0 {
 			last = votes[len(votes)-1]
+		}
+		for i := range votes {
+			votes[i] = form(votes[i])
 		}
 		var atA, atB [][]byte
 		ops, carried := step(block)
@@ -85,6 +93,26 @@ func TestABusyPairRecoversFromAnOutageLongerThanItsTimeoutW4(t *testing.T) {
 		for _, outcome := range f.a.Outcomes()[3*(outageEnd+recovery):] {
 			if outcome.Reason != contract.Executed {
 				t.Fatalf("with votes that take %d blocks, call %d is %s", lag, outcome.Index, outcome.Reason)
+			}
+		}
+	}
+}
+
+// Ballots show the ledger a gateway that would pass calls itself, but none lands within its round.
+func TestABusyPairRecoversThoughItsGatewaysBallotsAreAllVoidW4(t *testing.T) {
+	const timeout, outageEnd, recovery, lastSend = 30, 50, 20, 150
+	for _, lag := range []int{2, 5, 9} {
+		f := newFixture(t, brokertest.Terms())
+		f.serveWith(ballotOf, lastSend+2*timeout, lag, func(block int) (ops []txn.Op, carried bool) {
+			if block < lastSend {
+				ops = f.jobs(0, 3, timeout*time.Second)
+			}
+			return ops, block < 10 || block >= outageEnd
+		})
+		f.equal(len(f.a.Outcomes()), 3*lastSend)
+		for _, outcome := range f.a.Outcomes()[3*(outageEnd+recovery):] {
+			if outcome.Reason != contract.Executed {
+				t.Fatalf("with ballots that take %d blocks, call %d is %s", lag, outcome.Index, outcome.Reason)
 			}
 		}
 	}

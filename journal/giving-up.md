@@ -43,7 +43,7 @@ Waiting removes the word, and rolls back more calls: a seventh fewer were execut
 ## What was chosen
 
 Two parties gave calls up. The ledger guessed a margin, and gave up even a pair's last call without an offer. The gateway measures how long votes take, and always tries the call with the most time left.
-Under rules 8 the ledger leaves it to the gateway, while one that times its worker is at work. In `late-votes` 9,334 calls were then executed, against 6,767. In two seeds of `slow-surge` 5 to 8% fewer were, since more were refused, and in one 11% more.
+Under rules 8 the ledger leaves it to the gateway, while one that times its worker is at work, and [its passes count](bugs/expiring-backlog-voids-every-pass.md). In `late-votes` 9,334 calls were then executed, against 6,767. In two seeds of `slow-surge` 5 to 8% fewer were, since more were refused, and in one 11% more.
 
 One run of `worker-partition` then stalled 1,072 of 755,000 saved calls. `surge`, `outage` and two seeds of `payment-run` stalled none.
 

@@ -250,6 +250,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
 - [exception-with-a-code-stalls-its-pair](exception-with-a-code-stalls-its-pair.md): An exception with a code of its own stalled its pair.
+- [expiring-backlog-voids-every-pass](expiring-backlog-voids-every-pass.md): A worker that returned to an expiring backlog executed nothing.
 - [export-hands-out-retired-validators](export-hands-out-retired-validators.md): `member export` handed out retired validators.
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
