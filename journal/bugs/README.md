@@ -66,6 +66,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [attach-step-fails-with-three-adapters](attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
 - [attached-ledger-believes-one-adapter](attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
 - [attached-ledger-cannot-gain-an-adapter](attached-ledger-cannot-gain-an-adapter.md): An attached ledger could not gain an adapter.
+- [attested-result-waits-after-a-wrong-clock](attested-result-waits-after-a-wrong-clock.md): After a wrong clock, nodes waited 30 s to keep a result that was attested.
 - [audit-counts-payloads-after-their-receipts](audit-counts-payloads-after-their-receipts.md): The audit counted a payload against its window after its receipt had come.
 - [audit-misses-a-full-half](audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
 - [backed-up-watermark-refused](backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.

@@ -98,7 +98,9 @@ func (n *node) mayKeep(ran *ranBlock) (keep bool, err error) {
 // supportFor adds to the validators' word what attestations and signatures show.
 func (n *node) supportFor(ran *ranBlock, own decide.Result) decide.Support {
 	b, told, marked := n.ballot, n.core.JudgeResult(own), n.disk.watermark.Mark()
-	signed, attested := marked.Height == uint64(b.height), b.seemsAttested(ran.content)
+	signed := marked.Height == uint64(b.height)
+	// The run has shown the block's time, which need not be its stamp (R24).
+	attested := b.seemsAttested(ran.content) || b.attested != nil && b.attested.TimeMs == ran.record.GetTimeUnixMs()
 	if told == decide.Shared && !signed && !attested {
 		return told
 	}
