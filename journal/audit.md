@@ -689,3 +689,6 @@ In the first silence the script's own start of the validators came 6 s late, and
 That copy took 19 s undisturbed, and the power failed every 13 s. It did go on after each restart, and both ledgers went on once the copies were whole. The first run had the same schedule and none of these silences.
 
 `--upgrade` still began with 0.6.0, and now begins with 0.7.0. At a load of about 160 it failed on [a bug](bugs/upgrade-renews-a-stall-limit.md) in the first block of rules 8, and broke no other promise.
+
+With that fix, `--upgrade` passed with 263,732 calls, at a load of 62 to 144. A third run of `--aimed` on the same build passed with 944,044 calls and a longest silence of 10.4 s.
+Its load went from 45 to 289, so the load average alone does not explain the second run, and nothing was changed for that one. A copy of the state that outlasts the gap between two lost disks still silences a ledger of four.
