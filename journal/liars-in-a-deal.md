@@ -22,3 +22,16 @@ Two liars can say the same two words. I worked these through on paper, and built
 | Forward the attestations of the words on which a leg committed | It could give both promises. It has [the problems](deals.md) for which it was first rejected: a third ledger must check old roots, and a liar can rotate without bound. |
 
 Each is a new protocol between ledgers, with a feature for peers to name, a new model in `spec/deal.pml`, and new cases for settlements. So this is not shown to be impossible. It is outside the fault model, which allows a deal one liar, and is a known issue.
+
+### Two more rounds
+
+An attempt to prove that it takes forwarded proofs failed, and gave a design instead. A leg that has itself heard every lock is *ready*, and never doubts, so no honest leg can then abort. It commits only if it is ready, and on three echoes that all are, of which the source's is one.
+[The model](../experiments/two-liars/README.md) has three legs that have all prepared, and leaves out the source's own outcome and settlements.
+
+| Rule | Liars | Result |
+|---|---|---|
+| Today's | The source and a leg | A split, in 14 steps |
+| With echoes | The source and a leg | No split, in 129,710 states |
+| With echoes | Either one | No split, and every honest leg ends once one has, in 126,124 states |
+
+So a fix exists for three legs. It was not built: each deal would take two more trips, every member of it would need a new feature, and the settlements' cases would have to be worked out again. More legs were not modelled.

@@ -70,6 +70,8 @@ func TestARehearsalLeavesTheArchiveAndThePeersAlone(t *testing.T) {
 	w, archive := inDirectory(t, true)
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
 	w.Stop("relay-1")
+	realBackup := filepath.Join(t.TempDir(), "real")
+	w.OK("backup", "port", realBackup)
 	w.destroy(false)
 	before, moved := w.contents(archive), w.newAddresses(w.Network.Ledger("port").Nodes)
 	restored := w.kitMachine(moved, "port.node0", "port.node1", "port.gateway0", "relay-1")
@@ -88,6 +90,8 @@ func TestARehearsalLeavesTheArchiveAndThePeersAlone(t *testing.T) {
 	restored.Expect("member publish port --new-key", 1, "a rehearsal publishes no record")
 	backup := filepath.Join(t.TempDir(), "backup")
 	restored.OK("backup", "port", backup)
+	restored.OK("backup", "port", backup)
+	restored.Expect("backup port "+realBackup, 1, "a backup of the real ledger")
 	restored.Stop("port.node0", "port.node1", "port.gateway0", "relay-1")
 	empty.Stop("port.node2", "port.node3")
 	for path, content := range w.contents(archive) {
@@ -106,6 +110,7 @@ func TestARehearsalLeavesTheArchiveAndThePeersAlone(t *testing.T) {
 	w.OK("restore", "port")
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key real --wait 5s", "executed", "index 2")
+	w.OK("backup", "port", realBackup)
 }
 
 // Two of the rehearsal's nodes have the real addresses of the other two.

@@ -689,6 +689,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [refused-webhook-start-voids-live-votes](refused-webhook-start-voids-live-votes.md): A webhook's refused start voided a live copy's votes.
 - [rehearsal-blames-the-bucket](rehearsal-blames-the-bucket.md): A rehearsal's second machine said that the real bucket lacked objects.
+- [rehearsal-extends-the-real-backup](rehearsal-extends-the-real-backup.md): A rehearsal added its blocks to the real ledger's backup.
 - [rehearsal-reaches-the-real-ledger](rehearsal-reaches-the-real-ledger.md): A rehearsal could write to the real bucket, and have a real peer execute its calls.
 - [rehearsals-record-reaches-the-real-members](rehearsals-record-reaches-the-real-members.md): A rehearsal's record reached the real members.
 - [rekey-keeps-a-key-in-a-file](rekey-keeps-a-key-in-a-file.md): `rekey` with a signer left the key in a file.

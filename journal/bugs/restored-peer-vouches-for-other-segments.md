@@ -2,7 +2,7 @@
 
 A model that had mended [its bare word](restored-peer-ends-a-doubt.md) raised this, and another showed it on real processes. A ledger went back with its bucket, rotated twice while in doubt, and restarted. The one peer that had executed its lost call came back from a restore. The ledger took it for heard, and gave that call's index to another.
 
-**Cause.** Such a peer has no attestation, so its cursor is all that tells. Only the cursor's number was compared, and each rotation had made a segment. With no restart, any block that the ledger had since left with that peer was taken to explain a higher number.
+**Cause.** Such a peer has no attestation, so its cursor is all that tells. Only the cursor's number was compared, and each rotation had made a segment. With no restart, any block that the ledger had since left with that peer was taken to explain a higher number. A tester, also a model, then showed that too, with a peer that was the ledger's keeper.
 
 **Fix.** A node now gives its cursor's link too, which is a hash of every segment so far. The one that asks looks for that cursor in its present state, which keeps the links from the last acked segment on. A peer whose cursor is not there stays unheard, and the log names it.
 

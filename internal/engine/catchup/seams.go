@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
@@ -154,9 +155,11 @@ func (s *session) othersBearOut(ctx context.Context, own seam, timeWillDo bool) 
 	if holds, failures = own.fits(ctx, s.agreedBlock); failures == nil {
 		return holds, true, nil
 	}
-	if leaf, err := s.agreedLeaf(ctx, own.Height); err == nil {
+	leaf, unlisted := s.agreedLeaf(ctx, own.Height)
+	if unlisted == nil {
 		return own.hasLeaf(leaf), true, nil
 	}
+	failures = errors.Join(failures, unlisted)
 	if timeWillDo && s.config.Dated != nil {
 		if timeMs, err := s.config.Dated(ctx, own.Height); err == nil {
 			return timeMs == own.TimeMs, false, nil
@@ -183,6 +186,11 @@ func (own seam) hasLeaf(leaf route.Hash) bool {
 func (s *session) agreedLeaf(ctx context.Context, height uint64) (route.Hash, error) {
 	span := catalog.SpanOf(height)
 	read := func(ctx context.Context, peer *link) ([]byte, error) {
+		// A span has no page until it is complete.
+		tip, err := peer.Tip(ctx, &catchupv1.TipRequest{LeafOf: height})
+		if err != nil || len(tip.GetLeaf()) == len(route.Hash{}) {
+			return tip.GetLeaf(), err
+		}
 		answer, err := peer.past.Span(ctx, &historyv1.SpanRequest{Span: span})
 		if err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -62,8 +63,15 @@ func coded(err error) error {
 	return connect.Errorf(connect.CodeInternal, "%v", err)
 }
 
-func (s service) Tip(context.Context, *catchupv1.TipRequest) (*catchupv1.TipResponse, error) {
+func (s service) Tip(_ context.Context, request *catchupv1.TipRequest) (*catchupv1.TipResponse, error) {
 	tip, err := s.tip()
+	if height := request.GetLeafOf(); err == nil && height > 0 {
+		err = s.store.View(func(state kv.Reader) {
+			if line, found := catalog.RecentLine(state, height); found && !line.IsHole() {
+				tip.Leaf = line.Leaf[:]
+			}
+		})
+	}
 	if err != nil {
 		return nil, coded(err)
 	}

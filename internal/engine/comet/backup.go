@@ -44,6 +44,9 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 		return nil, err
 	}
 	if err := withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) error {
+		if err := claimForRehearsal(&cfg, blocks); err != nil {
+			return err
+		}
 		if err := checkBase(&cfg, blocks); err != nil {
 			return err
 		}
@@ -78,6 +81,21 @@ func Backup(ctx context.Context, cfg Config, fill Fill) (copied *Copied, err err
 		err = generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)
 	}
 	return copied, err
+}
+
+// claimForRehearsal keeps a rehearsal's blocks out of a backup of the real ledger. It marks a new one before it has
+// any, so that a copy which is cut short can be repeated.
+func claimForRehearsal(cfg *Config, blocks *store.Store) error {
+	if !cfg.generation.Rehearsal {
+		return nil
+	}
+	earlier, err := generation.Read(cfg.Disk, cfg.DataDir)
+	if err != nil || earlier.Rehearsal {
+		return err
+	} else if blocks.Height() > 0 {
+		return errors.New("it is a backup of the real ledger, and this machine is a rehearsal's")
+	}
+	return generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)
 }
 
 // archivedNext returns the archive's block that follows the last of an earlier copy, or nil. It fails if the archive

@@ -9,6 +9,9 @@
 //   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block. A fenced
 //     ledger's archive has every attested block, so its denial is enough, with that of one peer if the start is cold.
 //     The other peers are still asked, and heeded, and the node is told which of them to doubt meanwhile.
+//   - A doubted peer is heard only once a quorum of its nodes answer, are sure of their own data, and name a cursor
+//     that this node's state has made, and no block that it lacks. Only the operator's word stands in for that. No
+//     start, restore or settlement does.
 //   - A proof that comes once the node has made a block of that height is compared with that block.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //

@@ -217,7 +217,8 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 }
 
 // isBare reports whether a member's node has shown no block that may hold the segment which it says it has taken. A
-// restored one has its cursor and no attestations, so its word is all that tells of a lost call.
+// restored one has its cursor and no attestations. That is all that tells of a lost call if it runs 0.7.0, and so gives
+// no link.
 func (s *Search) isBare(tip Tip, r reply) bool {
 	return r.of.Role == Member && !slices.ContainsFunc(r.untrusted, func(untrusted []byte) bool {
 		proof := s.Check(Tip{GenesisMs: tip.GenesisMs, Root: tip.Root}, r.source, untrusted)

@@ -25,7 +25,9 @@ const (
 )
 
 type TipRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A block whose hash in the catalog is wanted, or zero.
+	LeafOf        uint64 `protobuf:"varint,1,opt,name=leaf_of,json=leafOf,proto3" json:"leaf_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -60,6 +62,13 @@ func (*TipRequest) Descriptor() ([]byte, []int) {
 	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *TipRequest) GetLeafOf() uint64 {
+	if x != nil {
+		return x.LeafOf
+	}
+	return 0
+}
+
 type TipResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Committed uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
@@ -67,7 +76,9 @@ type TipResponse struct {
 	// The encoded trust root that attests the block after `committed`.
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	// The last block has a state statement.
-	Chained       bool `protobuf:"varint,4,opt,name=chained,proto3" json:"chained,omitempty"`
+	Chained bool `protobuf:"varint,4,opt,name=chained,proto3" json:"chained,omitempty"`
+	// That hash, if the state still has the block's line.
+	Leaf          []byte `protobuf:"bytes,5,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +139,13 @@ func (x *TipResponse) GetChained() bool {
 		return x.Chained
 	}
 	return false
+}
+
+func (x *TipResponse) GetLeaf() []byte {
+	if x != nil {
+		return x.Leaf
+	}
+	return nil
 }
 
 type CommitmentRequest struct {
@@ -796,14 +814,16 @@ var File_ferry_catchup_v1_catchup_proto protoreflect.FileDescriptor
 
 const file_ferry_catchup_v1_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\x1eferry/catchup/v1/catchup.proto\x12\x10ferry.catchup.v1\x1a\x1cferry/ledger/v1/ledger.proto\"\f\n" +
+	"\x1eferry/catchup/v1/catchup.proto\x12\x10ferry.catchup.v1\x1a\x1cferry/ledger/v1/ledger.proto\"%\n" +
 	"\n" +
-	"TipRequest\"u\n" +
+	"TipRequest\x12\x17\n" +
+	"\aleaf_of\x18\x01 \x01(\x04R\x06leafOf\"\x89\x01\n" +
 	"\vTipResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x1a\n" +
 	"\battested\x18\x02 \x01(\x04R\battested\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x18\n" +
-	"\achained\x18\x04 \x01(\bR\achained\"+\n" +
+	"\achained\x18\x04 \x01(\bR\achained\x12\x12\n" +
+	"\x04leaf\x18\x05 \x01(\fR\x04leaf\"+\n" +
 	"\x11CommitmentRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"4\n" +
 	"\x12CommitmentResponse\x12\x1e\n" +
