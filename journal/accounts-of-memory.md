@@ -98,4 +98,4 @@ Two guesses were wrong. I thought that a reset after each collection would be so
 But a connection's reader runs ahead of handlers that have yet to be scheduled, and 278 MB of that run's heap was such data. Only the socket is ahead of that, so the brake is there.
 
 **CPU is not shared out.** Beside each single load, another token's calls never failed, and the slowest took 8.2 s. Beside all at once they took up to 10 s. In three runs of five some were `UNAVAILABLE`, since the gateway had fallen behind its ledger or a handshake had timed out.
-The load had the same four cores, and that was not told apart from the gateway's own work. Half-sent requests, HTTP/1 and documents were not tried.
+The load had the same four cores, and that was not told apart from the gateway's own work. `TestATokenWithFewRequestsGetsItsShareOfABusyGateway` shows that the CPU goes by requests and not by tokens. Half-sent requests, HTTP/1 and documents were not tried.

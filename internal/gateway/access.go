@@ -49,6 +49,8 @@ type grant struct {
 	close    context.CancelCauseFunc
 	// login is set in the copy of a request that came with an OIDC token or a certificate.
 	login *login.Caller
+	// takesOver goes with it, unless the request is a worker's stream, whose operations are its own.
+	takesOver bool
 	*shares
 }
 
@@ -221,7 +223,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
 		if t.login != nil {
-			defer time.AfterFunc(time.Until(t.login.Until.Add(g.graceFor(spec))), cancel).Stop()
+			t.takesOver = spec.StreamType != connect.StreamTypeServer
+			defer time.AfterFunc(time.Until(t.login.Until), cancel).Stop()
 			defer context.AfterFunc(t.login.Trust, cancel)()
 		}
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -35,11 +34,9 @@ type callStream struct {
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
-	total atomic.Int64
-	// submitted is their number so far.
-	submitted atomic.Int64
-	wantPlan  atomic.Bool
-	opened    time.Time
+	total    atomic.Int64
+	wantPlan atomic.Bool
+	opened   time.Time
 }
 
 // CallStream implements the API.
@@ -48,6 +45,7 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 		return err
 	}
 	s := &callStream{gateway: g, stream: stream, box: submit.NewMailbox(&grantOf(ctx).held), drained: wake.NewSignal()}
+	s.box.CutAt = g.cutAt(grantOf(ctx))
 	s.opened = time.Now()
 	s.total.Store(-1)
 	s.waits = g.waiters.Stream(g.name, &g.awaited, grantOf(ctx).waitsFor(onStreams), s.box.Signal)
@@ -79,9 +77,6 @@ func (s *callStream) receive(ctx context.Context) error {
 			s.box.Signal()
 			return nil
 		}
-		if err == nil && t.ended() != nil {
-			<-ctx.Done() // The calls from before an expiry are answered first.
-		}
 		err = errors.Join(t.ended(), err)
 		if err != nil {
 			return err
@@ -97,7 +92,6 @@ func (s *callStream) receive(ctx context.Context) error {
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			s.submit(ctx, position, calls)
 			position += uint64(len(calls))
-			s.submitted.Store(int64(position))
 		}
 		for s.box.Size() > maxUnsentAnswers {
 			select {
@@ -158,7 +152,7 @@ func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Dur
 }
 
 func (s *callStream) answer(ctx context.Context) error {
-	stint, expiry, expired := s.stint.Load(), grantOf(ctx).expiry(), false
+	stint := s.stint.Load()
 	for answered := int64(0); answered != s.total.Load() || s.waits.Any(); {
 		var lost <-chan struct{}
 		if s.waits.Any() {
@@ -166,8 +160,6 @@ func (s *callStream) answer(ctx context.Context) error {
 		}
 		select {
 		case <-s.box.Wake:
-		case <-expiry:
-			expired = true
 		case <-lost:
 			s.waits.GiveUp()
 		case <-stint.Done():
@@ -187,9 +179,7 @@ func (s *callStream) answer(ctx context.Context) error {
 		if err := s.sendSettled(ctx, ended); err != nil {
 			return err
 		}
-		if answered += int64(len(replies)); expired && answered >= s.submitted.Load() {
-			return cmp.Or(grantOf(ctx).ended(), errExpired)
-		}
+		answered += int64(len(replies))
 		wake.Raise(s.drained)
 	}
 	return nil

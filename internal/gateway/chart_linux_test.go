@@ -21,6 +21,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -167,6 +168,39 @@ func TestATokenHasThousandsOfStreamsInTheMemoryThatTheChartRequests(t *testing.T
 		_, err = stream.Receive()
 		n.Must(err)
 	}
+}
+
+// Both tokens always have requests waiting for the gateway's one core, and all cost it the same.
+func TestATokenWithFewRequestsGetsItsShareOfABusyGateway(t *testing.T) {
+	const requests = 2000
+	n, _ := start(t, func(*netfile.LedgerPlan) {})
+	n.Env = func(string) []string { return []string{"GOMAXPROCS=1"} }
+	n.Stop("port.gateway0")
+	n.Start("port.gateway0")
+	var all, few atomic.Int64
+	var callers sync.WaitGroup
+	var links []*client.Link
+	setToken(n, "few", "echo")
+	setToken(n, "many", "echo")
+	for _, token := range append([]string{"few", "few"}, slices.Repeat([]string{"many"}, 64)...) {
+		links = append(links, n.Link("port", token))
+	}
+	req := &ferryv1.CallBatchRequest{Calls: callsOf(500, 0)}
+	for i, link := range links {
+		callers.Go(func() {
+			for all.Add(1) <= requests {
+				if _, err := link.CallBatch(n.Ctx, req); err == nil && i < 2 {
+					few.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	var wrong error
+	if few.Load() < requests/4 {
+		wrong = fmt.Errorf("one of two tokens had %d of %d answers", few.Load(), requests)
+	}
+	openbug.Shows(t, "One token that floods a gateway can take all its CPU", wrong)
 }
 
 // Meanwhile another token's calls must find room. They may fail for want of CPU, which no account shares out.

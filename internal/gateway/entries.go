@@ -82,7 +82,9 @@ func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused in
 		company = documents.Alone
 	}
 	g.vet(ctx, entries, company)
-	return g.add(ctx, submit.NewMailbox(&grantOf(ctx).held), entries)
+	box := submit.NewMailbox(&grantOf(ctx).held)
+	box.CutAt = g.cutAt(grantOf(ctx))
+	return g.add(ctx, box, entries)
 }
 
 func (g *gateway) add(

@@ -39,8 +39,8 @@ var forReaders = map[string]bool{
 	ferryv1connect.GatewayServiceCallStreamProcedure: true,
 }
 
-// graceBlocks is for a write's way into a block.
-const graceBlocks = 3
+// blocksToAnswer is for a write's way into a block.
+const blocksToAnswer = 3
 
 func onlyReads() *ferryv1.Failure {
 	return cause.Final(ferryv1.Cause_CAUSE_NOT_PERMITTED, "the token may only read")
@@ -125,22 +125,12 @@ func (t *grant) endingWith(caller *login.Caller) *grant {
 	return &bounded
 }
 
-// graceFor is how long after its login's expiry a request may still wait for the answer to a write that it has made by
-// then. A login that lasts less than a block takes to be final would otherwise get none.
-func (g *gateway) graceFor(spec connect.Spec) time.Duration {
-	if spec.StreamType == connect.StreamTypeUnary && !forReaders[spec.Procedure] ||
-		spec.Procedure == ferryv1connect.GatewayServiceCallStreamProcedure {
-		return g.limits.Finality + graceBlocks*g.limits.Interval
+// cutAt is when a login expires, if a request's write may have no answer by then. Otherwise it is zero.
+func (g *gateway) cutAt(t *grant) time.Time {
+	if !t.takesOver || time.Until(t.login.Until) > g.limits.Finality+blocksToAnswer*g.limits.Interval {
+		return time.Time{}
 	}
-	return 0
-}
-
-// expiry is never ready for a secret, whose grant's life ends with it.
-func (t *grant) expiry() <-chan time.Time {
-	if t.login == nil {
-		return nil
-	}
-	return time.After(time.Until(t.login.Until))
+	return t.login.Until
 }
 
 // endOf returns the error for a request whose login is over. Another credential may serve for the same request.

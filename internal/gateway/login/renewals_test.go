@@ -16,9 +16,11 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/logintest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -41,9 +43,9 @@ func lasting(n *testnet.Net, issuer *logintest.Issuer, life time.Duration) func(
 	return source
 }
 
-func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing.T) {
-	t.Parallel()
-	issuer, plan := logintest.NewIssuer(t).Trust(), testnet.Ledger("port")
+// slowLedger takes 4 s to make a block final.
+func slowLedger(t *testing.T) (*testnet.Net, *logintest.Issuer) {
+	issuer, plan := logintest.NewIssuer(t).Trust(), testnet.Ledger("port", [2]string{"desk", "worker"})
 	plan.FinalityMS = 4000
 	n := testnet.StartWith(t, func(p netfile.Process) []string {
 		if p.Role != netfile.RoleGateway {
@@ -51,8 +53,52 @@ func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing
 		}
 		return []string{"--oidc-issuer", issuer.URL, "--oidc-audience", logintest.Audience}
 	}, plan, testnet.Ledger("bank"))
-	n.OK("admin", "token", "create", "port", "pay", "--services", "echo",
+	n.OK("admin", "token", "create", "port", "pay", "--services", "echo,desk",
 		"--oidc-issuer", issuer.URL, "--oidc-subject", "payroll")
+	return n, issuer
+}
+
+func TestAWriteEndsWithItsLoginN4(t *testing.T) {
+	t.Parallel()
+	n, issuer := slowLedger(t)
+	call := &ferryv1.Call{From: "echo", To: "bank/echo", Key: "k"}
+	for name, write := range map[string]func(*client.Link) error{
+		"a call": func(link *client.Link) error {
+			_, err := link.Call(n.Ctx, &ferryv1.CallRequest{Call: call})
+			return err
+		},
+		"a withdrawal": func(link *client.Link) error {
+			_, err := link.Withdraw(n.Ctx, &ferryv1.WithdrawRequest{Service: "echo", Key: "other"})
+			return err
+		},
+		"a stream": func(link *client.Link) error {
+			stream, err := link.CallStream(n.Ctx)
+			n.Must(err)
+			defer stream.Close()
+			// A failure to send is told by Receive.
+			_ = stream.Send(&ferryv1.CallStreamRequest{Calls: []*ferryv1.Call{{From: "echo", To: call.To, Key: "s"}}})
+			for {
+				if res, err := stream.Receive(); err != nil || len(res.Answers) > 0 {
+					return err
+				}
+			}
+		},
+	} {
+		token, err := lasting(n, issuer, 2*time.Second)(n.Ctx)
+		n.Must(err)
+		err = write(n.Link("port", token))
+		// One that was taken may still take effect, which only UNANSWERED says.
+		f := cause.Of(err)
+		ended := f.GetCause() == ferryv1.Cause_CAUSE_BAD_TOKEN || f.GetCause() == ferryv1.Cause_CAUSE_UNANSWERED
+		if !ended || f.GetRetry() != ferryv1.Retry_RETRY_SAME_KEY {
+			t.Errorf("%s outlasted its login, and ended with %v", name, err)
+		}
+	}
+}
+
+func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing.T) {
+	t.Parallel()
+	n, issuer := slowLedger(t)
 	c := open(n, "port", client.Config{TokenSource: lasting(n, issuer, 2*time.Second)})
 	_, err := c.Info(n.Ctx)
 	n.Must(err)
@@ -60,6 +106,33 @@ func TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing
 	n.Must(err)
 	_, err = c.Send(n.Ctx, client.Call{From: "echo", To: "bank/echo"})
 	n.Must(err)
+}
+
+func TestASharedWorkerJoinsThoughItsLoginEndsBeforeItsBlockIsFinalA22(t *testing.T) {
+	t.Parallel()
+	n, issuer := slowLedger(t)
+	login := lasting(n, issuer, 2*time.Second)
+	req := &ferryv1.OffersRequest{Service: "desk", Concurrency: 1, Shared: true}
+	join := func() error {
+		token, err := login(n.Ctx)
+		n.Must(err)
+		stream, err := n.Link("port", token).Offers(n.Ctx, req)
+		n.Must(err)
+		defer stream.Close()
+		for {
+			if res, err := stream.Receive(); err != nil || res.Round != 0 {
+				return err
+			}
+		}
+	}
+	wrong := join()
+	for began := time.Now(); wrong != nil && time.Since(began) < 10*time.Second; wrong = join() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if wrong != nil && cause.Of(wrong).GetCause() != ferryv1.Cause_CAUSE_BAD_TOKEN {
+		t.Fatal(wrong)
+	}
+	openbug.Shows(t, "A shared worker whose login lasts less than its ledger's finality serves no call", wrong)
 }
 
 func TestAClientAsksItsIssuerAgainOnceItsTokenIsRefusedN4(t *testing.T) {

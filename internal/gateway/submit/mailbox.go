@@ -49,7 +49,9 @@ func (r *Reply) Fate() ferryv1.Fate {
 // can pile up is bounded by what the reader has submitted.
 type Mailbox struct {
 	// Wake is raised when there may be replies.
-	Wake    wake.Signal
+	Wake wake.Signal
+	// CutAt is set if the reader's login ends so soon that no block may have answered by then.
+	CutAt   time.Time
 	token   *Usage
 	mu      sync.Mutex
 	replies []Reply

@@ -2,7 +2,10 @@ package submit
 
 import (
 	"hash/maphash"
+	"slices"
+	"time"
 
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -14,6 +17,9 @@ const maxResends = 8
 //
 // Apps resend when answers are slow, which is when the ledger can least afford to run a call again. Refusing the
 // resend would cost as much, since its app must then withdraw the key to learn what became of the first attempt.
+//
+// Other operations are run again, unless a login is too short for any attempt to see its block. Then the next attempt
+// takes over from one that was cut. That has had no answer yet, so nothing that has had one here comes after it.
 type resends map[uint64]*heldCall
 
 // A heldCall is found by a hash of its service and key. An attempt that has all the same is its resend.
@@ -21,7 +27,10 @@ type heldCall struct {
 	token, service *Usage
 	key            string
 	place, content uint64
-	resends        []resend
+	cutAt          time.Time
+	// follows says that it is a call that must follow another.
+	follows bool
+	resends []resend
 }
 
 type resend struct {
@@ -51,14 +60,29 @@ func contentOf(op *txn.Op) uint64 {
 	return h.Sum64()
 }
 
-// join reports whether the operation is a call that is held already, which will then answer for it.
-func (r resends) join(op *txn.Op, t *ticket) bool {
-	if !mayBeResend(op) {
+// sharedPlace is that of an operation whose attempts may share an answer.
+func sharedPlace(op *txn.Op, box *Mailbox) (place uint64, shared bool) {
+	if mayBeResend(op) {
+		return placeOf(op), true
+	} else if box.CutAt.IsZero() || op.Kind == txn.Send && op.Key == "" {
+		return 0, false
+	}
+	return maphash.Bytes(hashSeed, op.Encode()), true
+}
+
+// join reports whether the operation is held already, and will be answered with that.
+func (r resends) join(op *txn.Op, t *ticket, now time.Time) bool {
+	place, shared := sharedPlace(op, t.box)
+	if !shared {
 		return false
 	}
-	held := r[placeOf(op)]
-	if held == nil || len(held.resends) == maxResends || held.token != t.box.token || held.service != t.service ||
-		held.key != op.Key || held.content != contentOf(op) {
+	held := r[place]
+	if held == nil || held.token != t.box.token || held.service != t.service || held.key != op.Key ||
+		held.content != contentOf(op) || !mayBeResend(op) && now.Before(held.cutAt) {
+		return false
+	}
+	isCut := func(earlier resend) bool { return !earlier.box.CutAt.IsZero() && now.After(earlier.box.CutAt) }
+	if held.resends = slices.DeleteFunc(held.resends, isCut); len(held.resends) == maxResends {
 		return false
 	}
 	held.resends = append(held.resends, resend{t.box, t.position})
@@ -67,21 +91,21 @@ func (r resends) join(op *txn.Op, t *ticket) bool {
 
 // hold returns nil unless later attempts can join the operation.
 func (r resends) hold(op *txn.Op, t *ticket) *heldCall {
-	if !mayBeResend(op) {
+	place, shared := sharedPlace(op, t.box)
+	if !shared || r[place] != nil {
 		return nil
 	}
-	place := placeOf(op)
-	if r[place] != nil {
-		return nil
+	held := &heldCall{
+		token: t.box.token, service: t.service, key: op.Key, place: place, content: contentOf(op), cutAt: t.box.CutAt,
+		follows: op.After != "",
 	}
-	held := &heldCall{token: t.box.token, service: t.service, key: op.Key, place: place, content: contentOf(op)}
 	r[place] = held
 	return held
 }
 
 // hold notes a call's key until unhold.
 func (a *admission) hold(op *txn.Op, t *ticket) {
-	if t.held = a.resends.hold(op, t); t.held == nil && op.Kind == txn.Send && op.Key != "" {
+	if t.held = a.resends.hold(op, t); (t.held == nil || t.held.follows) && op.Kind == txn.Send && op.Key != "" {
 		t.loose = placeOf(op)
 		a.loose[t.loose]++
 	}
@@ -112,6 +136,8 @@ func (r resends) answer(held *heldCall, reply Reply) {
 	}
 	if reply.Code == event.Saved {
 		reply.Code = event.Known
+	} else if held.follows && reply.Failure != nil {
+		reply = Reply{Failure: cause.Unanswered("an earlier attempt was refused, and this one has not been tried")}
 	}
 	for _, waiting := range held.resends {
 		reply.Position = waiting.position

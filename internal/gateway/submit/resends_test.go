@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/document"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -50,6 +51,54 @@ func TestOnlyATrueResendSharesItsCallsAnswerP6(t *testing.T) {
 				t.Errorf("%s: the answers are %v, and the ledger ran %d", name, got, l.ran[1])
 			}
 		})
+	}
+}
+
+func TestAWriteIsTakenOverOnlyFromALoginThatHasEndedN4(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second time.Duration
+		key           string
+		joins         bool
+	}{
+		"two short logins":           {time.Second, 4 * time.Second, "k", true},
+		"another operation":          {time.Second, 4 * time.Second, "other", false},
+		"a first that is still open": {3 * time.Second, 4 * time.Second, "k", false},
+		"a first that had time":      {0, 4 * time.Second, "k", false},
+		"a second that has time":     {time.Second, 0, "k", false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, token, began := newSubmitter(nil, LimitsFor(100, 1<<20, time.Second, 0)), new(Usage), time.Now()
+			attempt := func(login time.Duration, key string) *Mailbox {
+				box := NewMailbox(token)
+				if login > 0 {
+					box.CutAt = began.Add(login)
+				}
+				s.Add(box, 0, []Entry{{Op: txn.Op{Kind: txn.Cancel, Service: "a", Key: key}}})
+				time.Sleep(2 * time.Second)
+				return box
+			}
+			attempt(c.first, "k")
+			second, held := attempt(c.second, c.key), len(s.queue.holding.ops)
+			s.fail(s.queue.holding.tickets, s.admission.full, s.metrics.refusedByGateway)
+			if (held == 1) != c.joins || second.Size() != 1 || len(s.admission.resends) > 0 {
+				t.Errorf("with %s, %d were held, and the second had %d answers", name, held, second.Size())
+			}
+		})
+	}
+}
+
+func TestACallThatFollowsAnotherTakesOverNoRefusalN4(t *testing.T) {
+	s, token, call := newSubmitter(nil, LimitsFor(100, 1<<20, time.Second, 0)), new(Usage), sends("a", 1, 1)
+	first, second := NewMailbox(token), NewMailbox(token)
+	call[0].Op.After, first.CutAt, second.CutAt = "x", time.Now().Add(-time.Second), time.Now().Add(time.Hour)
+	s.Add(first, 0, call)
+	s.Add(second, 0, call)
+	if len(s.queue.holding.ops) != 1 || !s.Holds("a", call[0].Op.Key) {
+		t.Fatalf("%d attempts are held", len(s.queue.holding.ops))
+	}
+	s.fail(s.queue.holding.tickets, s.admission.full, s.metrics.refusedByGateway)
+	if reply := second.Take()[0]; reply.Fate() != ferryv1.Fate_FATE_UNKNOWN || s.Holds("a", call[0].Op.Key) {
+		t.Errorf("the second attempt heard %v", reply)
 	}
 }
 

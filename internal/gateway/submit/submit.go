@@ -156,7 +156,7 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 		var t ticket
 		op, failure, position, waits := &entries[i].Op, entries[i].Failure, first+uint64(i), false
 		if failure == nil {
-			if t = a.ticketFor(op, box, position); a.outage == nil && a.resends.join(op, &t) {
+			if t = a.ticketFor(op, box, position); a.outage == nil && a.resends.join(op, &t, now) {
 				continue
 			}
 			t.tied = entries[i].Tied

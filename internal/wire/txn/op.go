@@ -200,6 +200,9 @@ func (op *Op) MaxSize() int {
 	return size
 }
 
+// Encode returns the operation as a batch has it.
+func (op *Op) Encode() []byte { return op.append(nil) }
+
 func (op *Op) append(out []byte) []byte {
 	if lists := op.Attached(); lists != nil {
 		out = lists.Append(append(out, attachedPrefix))
