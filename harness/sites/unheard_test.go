@@ -11,7 +11,9 @@ import (
 	"syscall"
 	"testing"
 
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -169,6 +171,15 @@ func TestABucketWithNoCheckpointIsNoWitnessOfAColdStart(t *testing.T) {
 
 // loseAPayment leaves port stopped, and put back with its bucket to before a call that only bank has seen.
 func loseAPayment(t *testing.T, beforeTheLoss ...func(*world)) (_ *world, lostHeight uint64) {
+	return loseBlocksOf(t, func(w *world) {
+		w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
+		for _, do := range beforeTheLoss {
+			do(w)
+		}
+	})
+}
+
+func loseBlocksOf(t *testing.T, work func(*world)) (_ *world, lostHeight uint64) {
 	w, bucketDir := startWithTwoPeers(t)
 	w.Stop("mint.node0")
 	w.kill(w.portProcesses())
@@ -181,10 +192,7 @@ func loseAPayment(t *testing.T, beforeTheLoss ...func(*world)) (_ *world, lostHe
 		w.copy(dir, filepath.Join(snapshot, strconv.Itoa(i)))
 	}
 	w.startPort()
-	w.Succeeds("call port/echo bank/echo --key payment", "executed", "index 2")
-	for _, do := range beforeTheLoss {
-		do(w)
-	}
+	work(w)
 	lostHeight = w.height()
 	w.cutPower()
 	w.Stop("relay-0")
@@ -326,6 +334,45 @@ func TestARestoreOfALedgerInDoubtStillWaitsForItsWitness(t *testing.T) {
 	if w.hasLogged(serving, portNodes...) {
 		t.Error("a node has gone on")
 	}
+}
+
+// B1: no relay has carried the call, so bank has it only as port's keeper, in a block of validators that have left.
+func TestAKeepersProofOutlastsARotationAndARestartInDoubt(t *testing.T) {
+	w, lostHeight := loseBlocksOf(t, func(w *world) {
+		w.Stop("relay-0")
+		w.Succeeds("call port/echo bank/echo --key payment --detach", "index 2")
+		saved := w.height()
+		w.Until("bank keeps that block", func() bool {
+			lists := objects(w.Layout.NodeData("bank.node0"), "handovers/port/*")
+			return slices.ContainsFunc(lists, func(list string) bool {
+				return slices.ContainsFunc(sighting.ReadList(list).GetHandovers(), func(h *sightingv1.Handover) bool {
+					return h.GetHeight() >= saved
+				})
+			})
+		})
+	})
+	w.Stop("bank.node0")
+	w.Start("mint.node0")
+	w.startPort()
+	w.Until("port is past the lost blocks", func() bool {
+		w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
+		return w.height() > lostHeight+4
+	})
+	w.Succeeds("admin rotate port")
+	w.kill(w.portProcesses())
+	for _, node := range portNodes {
+		w.Must(os.Truncate(w.Layout.Log(node), 0))
+	}
+	w.startPort()
+	w.Succeeds("call port/echo mint/echo --detach --key restarted")
+	w.Start("bank.node0")
+	w.Until("port stops, or takes bank for heard", func() bool {
+		return w.hasLogged("two histories", portNodes...) || w.hasLogged("every peer has now", portNodes...)
+	})
+	if w.hasLogged("every peer has now", portNodes...) {
+		t.Error("a node has dropped its doubt")
+	}
+	w.kill(w.portProcesses())
 }
 
 // B1: the bucket has gone back with the disks, and the one member that saw the last call is slow.

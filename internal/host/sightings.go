@@ -48,6 +48,7 @@ func (h *Host) sightingConfig() sighting.Config {
 		return own, err
 	}
 	config.Serves = func() bool { return !h.streams.paused.Load() }
+	config.IsUnheard = h.unheard.has
 	config.Released = h.intake.arrived
 	config.PermitRelay = func(ctx context.Context) error { return h.Authorize(ctx, Relay) }
 	config.IsOwn = func(key identity.PublicKey) (is bool) {

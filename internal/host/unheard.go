@@ -58,6 +58,12 @@ func (h *Host) IsAwaited(peer string) bool {
 	return is
 }
 
+func (u *unheard) has(peer string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Contains(u.peers, peer)
+}
+
 // await takes a gateway's word for that.
 func (u *unheard) await(peers []string) {
 	u.mu.Lock()

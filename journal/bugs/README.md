@@ -370,6 +370,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [json-response-passes-its-limit](json-response-passes-its-limit.md): A response in JSON can pass 4 MiB.
 - [junk-proposals-slow-the-ledger](junk-proposals-slow-the-ledger.md): A proposer's junk slowed its ledger for good.
 - [just-copied-block-passes-for-a-rival](just-copied-block-passes-for-a-rival.md): A node took an old block that it had just copied for a second history.
+- [keepers-proof-is-passed-over](keepers-proof-is-passed-over.md): A ledger in doubt passed over its keeper's proof, or replaced it.
 - [keeps-move-a-slow-call-until-it-stalls](keeps-move-a-slow-call-until-it-stalls.md): Kept lots passed a slow call from copy to copy until it stalled.
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.

@@ -59,6 +59,22 @@ func (s *Search) setDoubt(tip Tip, isInDoubt bool) error {
 	return s.memory.store(s.disk, s.dir)
 }
 
+// mostEarlier is as many sets of validators as CheckWitness goes by.
+const mostEarlier = 9
+
+// earlier lists the first blocks of the last sets of validators. The ledger may have gone past a lost block, which is
+// then the last that a keeper has of one of those. No note says where, if the node is new or has booted.
+func (s *Search) earlier(tip Tip) (heights []uint64) {
+	if tip.CheckWitness == nil || tip.Registry == nil || !tip.IsCold() && !tip.Running && !s.IsInDoubt() {
+		return nil
+	}
+	heights = []uint64{1}
+	for _, rotation := range tip.Registry.Rotations {
+		heights = append(heights, rotation+1)
+	}
+	return heights[max(0, len(heights)-mostEarlier):]
+}
+
 // soundUpTo is where a doubt seems to begin. A node that takes up its siblings' doubt, or their blocks, cannot tell.
 func (t Tip) soundUpTo() uint64 {
 	if t.Running {

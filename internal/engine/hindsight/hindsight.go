@@ -52,6 +52,8 @@ type Tip struct {
 	CheckWitness func(ctx context.Context, source string, untrusted [][]byte) error
 	// CheckTaken, if set, is the function of that name for the node's present state. Any goroutine may call it.
 	CheckTaken func(ctx context.Context, peer string, taken route.Cursor) error
+	// Earlier is a sighting.Question's. Run sets it for a search that may end a doubt.
+	Earlier []uint64
 	// IsAwaited, if set, reports whether a call waits for a peer's answer. Any goroutine may call it.
 	IsAwaited func(peer string) bool
 	watermark.Start

@@ -134,6 +134,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var awaited string
+	tip.Earlier = s.earlier(tip)
 	// It is settled once the node may go on, and stays so whoever joins meanwhile.
 	began, settled, doubts := time.Now(), tip.Running, false
 	p := &poll{

@@ -1,9 +1,11 @@
 package sighting
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +36,8 @@ var ErrLostSegment = errors.New("it has taken a segment that this ledger has los
 type Question struct {
 	Ledger       string
 	Height, Head uint64
+	// Earlier has heights from which a keeper's lists are read too. An answer has only the first handover of each.
+	Earlier []uint64
 	// CheckTaken, if set, judges the last segment that the other ledger has taken. Its link is zero if that is unknown.
 	CheckTaken func(route.Cursor) error
 	// Gone says that the ledger is not to run again. A member that has settled with it takes nothing more from it.
@@ -62,6 +66,19 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 		}
 	}
 	untrusted = Bounded(seen.GetAttestations())
+	for i := 0; i < len(q.Earlier) && err == nil; i++ {
+		request.Next = q.Earlier[i]
+		more, failure := client.Attestations(ctx, request)
+		if failure != nil {
+			return untrusted, failure
+		}
+		for _, shown := range Bounded(more.GetAttestations()) {
+			if !slices.ContainsFunc(untrusted, func(held []byte) bool { return bytes.Equal(held, shown) }) &&
+				!json.Valid(shown) { // The first answer has every dismissal.
+				untrusted = append(untrusted, shown)
+			}
+		}
+	}
 	stranger := connect.CodeOf(err) == connect.CodePermissionDenied
 	if stranger {
 		// An order may be why the caller is no longer listed, and a settlement why it never was.

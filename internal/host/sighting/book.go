@@ -57,6 +57,8 @@ type Config struct {
 	// Shelves says that the ledger can be restored from an archive. If it has one, the host sets Shelf.
 	Shelves bool
 	Shelf   *archive.Recovery
+	// IsUnheard, if set, reports whether the node still doubts a peer. The host sets it.
+	IsUnheard func(peer string) bool
 	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless it has those blocks.
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
 	// AskForDismissal, if set, puts one question for IsDismissed. It calls heard when there is nobody left to wait

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -150,6 +151,21 @@ func TestAKeepersProofIsWeighedBeforeAListReplacesIt(t *testing.T) {
 			t.Fatal("nothing was weighed")
 		}
 	}
+}
+
+func TestAnUnheardKeeperKeepsItsListUntilItIsHeard(t *testing.T) {
+	port := among(t, "+++")
+	must(t, port.peers[0].keep("port", identity.Public(port.config.Key), listOf(nil, handoverOf(numbered(7)))))
+	var isHeard atomic.Bool
+	port.config.LedgersOf = func(key identity.PublicKey) []string { return []string{key.String()} }
+	port.config.IsUnheard = func(peer string) bool { return peer == port.keepers[0][0].Key.String() && !isHeard.Load() }
+	port.start()
+	port.Published(numbered(9), nil)
+	port.await(1, "[7][9][9]")
+
+	isHeard.Store(true)
+	port.Published(numbered(10), nil)
+	port.await(1, "[10][10][9]")
 }
 
 func TestAKeeperHoldsTheHigherListBesideTheNewer(t *testing.T) {

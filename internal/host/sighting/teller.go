@@ -121,6 +121,9 @@ func (t *teller) begin(list *sightingv1.KeepRequest) {
 	keepers := slices.SortedStableFunc(slices.Values(t.config.Keepers()), func(a, b []ledger.Node) int {
 		return cmp.Compare(failedAt(a), failedAt(b))
 	})
+	keepers = slices.DeleteFunc(keepers, func(nodes []ledger.Node) bool {
+		return slices.ContainsFunc(nodes, t.mayProveOld)
+	})
 	t.list, t.keepers, t.began = list, keepers[:min(len(keepers), mostTried)], time.Now()
 }
 
@@ -170,6 +173,15 @@ func (t *teller) send(ctx context.Context, node ledger.Node, p *post) {
 		case <-ctx.Done():
 		}
 	})
+}
+
+// mayProveOld reports whether a node's list may be the only proof of a lost block, which a newer one would replace.
+func (t *teller) mayProveOld(node ledger.Node) bool {
+	if t.standsAlone() && t.behind.Load() {
+		return true // A node that is starting has yet to learn whom it doubts.
+	}
+	return t.config.IsUnheard != nil && t.config.LedgersOf != nil &&
+		slices.ContainsFunc(t.config.LedgersOf(node.Key), t.config.IsUnheard)
 }
 
 // tell first weighs what a node already keeps, since that may prove this history false, and the list would replace it.

@@ -114,7 +114,7 @@ func (w witnesses) nodesOf(
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
 			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name], Gone: w.gone}
-			if q.Record = w.ownRecord(); tip.CheckTaken != nil && id == "" {
+			if q.Record, q.Earlier = w.ownRecord(), tip.Earlier; tip.CheckTaken != nil && id == "" {
 				q.CheckTaken = func(taken route.Cursor) error { return tip.CheckTaken(ctx, other.Name, taken) }
 			}
 			if tip.IsCold() && id == "" {
