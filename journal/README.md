@@ -277,5 +277,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [liars-in-a-deal](liars-in-a-deal.md): why only contracts can match a deal's payloads, and what withstanding two liars would take.
 - [hub-turn](hub-turn.md): why a hub on slow hosts left its cores idle, how its nodes now run one block during the last one's copy, and why turns do not overlap.
 - [needed-slow-node](needed-slow-node.md): why a member of four halted for seconds when one node stopped and another had a slow disk, and which syncs it now does without.
+- [known-bugs-of-0.7.0](known-bugs-of-0.7.0.md): which of that release's known bugs are fixed, narrowed or open, and which have no test.
 - [eased-tests](eased-tests.md): which changed tests are as strict as before, which were restored, and which are weaker.
 - [changed-tests-second-reading](changed-tests-second-reading.md): whether more changed tests are as strict as before, and the restore that had lost its test.

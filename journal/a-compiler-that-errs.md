@@ -2,7 +2,7 @@
 
 ## The problem
 
-A tester showed two faults of wazero 1.12's compiler on real ledgers. No release has their fixes, and libraries stay unforked. [The first trial](modules.md#the-instrumenter) had compared the compiler with the interpreter on 33,000 modules and met neither,
+A tester, a model, showed two faults of wazero 1.12's compiler on real ledgers. No release has their fixes, and libraries stay unforked. [The first trial](modules.md#the-instrumenter) had compared the compiler with the interpreter on 33,000 modules and met neither,
 because its functions had eight locals, and both faults need values to leave their registers.
 
 ## The faults

@@ -39,7 +39,7 @@ On the same twelve ledgers, on six busy cores, in turn with the code before it:
 | **Dozing up to 50 ms** | **21, 19, 21** | **351, 316, 354** |
 | The app holds, one run | 11 | 303 |
 
-In an earlier round, 20 ms gave 29 and 27 µs and 50 ms gave 19 and 19, against 41 and 39. The price of a longer doze is that any other request on the connection waits too. So a request turns dozing off for a minute, and a response of 1 KiB for 20 ms, in case it needs the client's credit.
+In earlier trials, 20 ms gave 29 and 27 µs and 50 ms gave 19 and 19, against 41 and 39. The price of a longer doze is that any other request on the connection waits too. So a request turns dozing off for a minute, and a response of 1 KiB for 20 ms, in case it needs the client's credit.
 
 The first version saved next to nothing: 29 µs against 32. It set the mark with an ordinary system call, which woke the runtime's monitor thread, and that was a fifth of the profile.
 

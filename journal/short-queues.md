@@ -26,7 +26,7 @@ The tests have 0.7.0's workload and bounds again, and count lateness from when a
 | `payment-run` on four cores, seeds 5203 and 5205: refused | 0, 0 | 0, 0 | not run |
 | Seed 5204, in three runs | 0, 0, 818 | 1,692, 225, 12,865 | 7,367 in one, with threads waiting for the disk 35% of the time |
 
-Each real figure is one run, on a machine with several times more work than cores, and the runs that refused had the slowest blocks. So they do not prove [the second design](../experiments/admission/README.md) worse. But it refuses a payment sooner, and that was the round's first complaint.
+Each real figure is one run, on a machine with several times more work than cores, and the runs that refused had the slowest blocks. So they do not prove [the second design](../experiments/admission/README.md) worse. But it refuses a payment sooner, which is the bug that [waiting unsaved](waiting-unsaved.md) had mended.
 The third cannot: a flow with short timeouts takes the same decisions as before, and the model's scores for those are the same to the call.
 
 ## What it costs

@@ -295,6 +295,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [former-validator-misses-its-checkpoint](former-validator-misses-its-checkpoint.md): A former validator said that a sound archive had lost its checkpoint.
 - [founders-kit-starts-the-ledger-afresh](founders-kit-starts-the-ledger-afresh.md): A sole founder's kit started its ledger afresh.
 - [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.

@@ -1,7 +1,7 @@
 # The largest writes ended a node
 
 A model held a node to the chart's 2 GiB, and sent its contract 640 calls that each store 4 MB. At a `block_mib` of 96 the node ran out of memory. At the default it reached 1,930 MiB. Every validator runs the same blocks, so all would end together.
-A tester had read that such a block can also outgrow the 512 MiB that one node copies to another.
+A tester, also a model, had read that such a block can also outgrow the 512 MiB that one node copies to another.
 
 **Cause.** Writes count for an eighth toward a block's bytes, so queued work could write 256 MiB by default and 768 at most, and `Send` handlers as much again. The store kept two blocks in each of two generations whatever their size, and more while a checkpoint ran.
 

@@ -3,6 +3,7 @@ package offsite
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -116,6 +117,28 @@ func TestAnIdleLedgerThatMovesWritesACheckpointAndOneThatStaysNeedsNone(t *testi
 	}
 	l.rest("second")
 	l.wantRestoredWithout(nil, "second")
+}
+
+func TestAFormerValidatorDoesNotMissTheCheckpointsOfItsOwnSet(t *testing.T) {
+	l := newShardedLedger(t, 4, false)
+	l.checkpoint(4)
+	spare, trouble := l.all[0], ""
+	seen, err := spare.look(t.Context(), l.root, 1)
+	if err != nil || !seen.whole {
+		t.Fatalf("the validator has seen no checkpoint: %v", err)
+	}
+	spare.schedule.learn(seen, 0)
+	pruned, _ := filepath.Glob(filepath.Join(l.dir, "*", "*", "c*"))
+	l.keys, l.root = newSeats(4)
+	l.addBy("second")
+	l.checkpoint(4)
+	l.remove(pruned)
+
+	spare.Fence(Seat{Root: l.root})
+	spare.config.Trouble, spare.schedule.seen.at = func(reason string) { trouble = reason }, time.Time{}
+	if spare.mend(t.Context()); trouble != "" || !spare.schedule.last().whole {
+		t.Errorf("its checkpoint is of block %d, and the trouble is %q", spare.schedule.last().height, trouble)
+	}
 }
 
 func TestAHeadThatLacksAPieceIsNoCopy(t *testing.T) {

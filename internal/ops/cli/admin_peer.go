@@ -52,9 +52,9 @@ func (a *app) peerRaiseCommand() *cobra.Command {
 		Short: "Raise the terms with a peer",
 		Long: `Raise the terms with a peer. Terms are never lowered.
 
-The receiving ledger raises --accept, and the sender follows by itself. Use --send only while
-either ledger is under rules 4, or for a window of over 16 times the default. It is refused
-until the receiving ledger's nodes say that they accept as much.`,
+The receiving ledger raises --accept, and the sender follows by itself. Use --send only for a
+window of over 16 times the default. It is refused until the receiving ledger's nodes say that
+they accept as much.`,
 		Example: "  ferry admin peer raise customs port --accept pair_calls=500000",
 		Args:    Arguments(2, 2),
 	}
