@@ -36,7 +36,8 @@ A drawn key names its maker by a hash. A key of the app's does not.
 | Keep a `reserve` if it has made a lost key | A key from a counter comes again for another call, which would then be accepted. |
 | **Run `reserve` for the waiting calls, undo it, and compare each row that it made with the ledger's call** | Chosen, and the only one built. |
 
-It runs only while such a key is lost, for a second at most on each try. A call that makes the same row under the same key is taken for the one that first did, since that is what a key means.
+It runs only while such a key is lost, for a second at most on each try. At first a call that made the same row was taken for the one that first had, and got its vote. That was a wrong guess: a tester, a model, had a peer send an order again, whose fee had the same key, and the calls before it spent what another lost row had paid.
+Such calls are now reserved, so that the row is made, but no vote is cast until nothing is missing. `TestNoCallIsAcceptedForMakingOneLostRowWhileAnotherIsMissing` shows it. If two makers of one pair come in different runs, the first stalls, and its pair may need the operator.
 
 ## Outcomes in turn
 
@@ -45,6 +46,7 @@ The later outcomes cannot wait in the inbox, since the replay would then never r
 
 No code can make a row whose key is the random default, so no outcome waits for one. That keeps the ledger's order in the commonest replay, after a failover that has lost a few of the app's own transactions.
 The cost in the other cases is that a deferred outcome's trigger runs out of the ledger's order. A later event that needs its money then stops the replay until the lost row is entered.
+A tester, a model, showed that for a row that had been rolled back, which otherwise holds nothing up. It stays. Nothing tells such a row from one that an undecided call's `reserve` will make again, and the other choice writes outcomes out of turn.
 
 ## What no connector can mend
 

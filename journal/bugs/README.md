@@ -826,6 +826,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [routers-404-keeps-a-gateway-down](routers-404-keeps-a-gateway-down.md): A gateway would not start while its issuer's router answered 404.
+- [retried-order-vouches-for-new-calls](retried-order-vouches-for-new-calls.md): An order that was sent again let new calls pass the hold.
+- [reused-key-hides-a-lost-call](reused-key-hides-a-lost-call.md): A new row with a lost call's key hid that call.
 - [row-and-replay-wait-for-each-other](row-and-replay-wait-for-each-other.md): A cancelled row and a replay waited for each other.
 - [row-that-reserve-makes-again-is-overtaken](row-that-reserve-makes-again-is-overtaken.md): A row that `reserve` made again had its outcome out of turn.
 - [row-and-survey-wait-for-each-other](row-and-survey-wait-for-each-other.md): A trigger's row and the survey waited for each other.

@@ -122,6 +122,89 @@ func TestACallThatOnlyGivesALostRowsKeyAgainIsNotReserved(t *testing.T) {
 	b.is("SELECT count(*) FROM ferry.calls", "0")
 }
 
+// The app itself had paid the order's fee, which the order's reserve now pays again under the same key.
+func TestNoCallIsAcceptedForMakingOneLostRowWhileAnotherIsMissing(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "IF amount = -1000 THEN "+insert("fee")+" END IF;")
+	b.loseRows(insert("fee") + payAll)
+	b.send(payment(0, "ann", -1000))
+	b.connect()
+	b.becomes("SELECT outcome FROM ferry.calls WHERE key = 'fee'", "executed")
+	b.exec("DELETE FROM ferry.problems WHERE kind = 'voting'")
+	b.waitsFor("voting", "could spend", "bank.accounts WHERE cents = 0")
+}
+
+// The app's counter has gone back too, so a new row has the lost call's key before the connector can check. Nothing
+// serves north/bank. That row's refusal is slow.
+func TestANewRowWithALostCallsKeyDoesNotHideIt(t *testing.T) {
+	for payee, list := range map[string]string{"north/echo": "strays", "north/bank": "open_calls"} {
+		t.Run(list, func(t *testing.T) {
+			b := south(t)
+			b.exec("CREATE TABLE reserved ()")
+			b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
+			b.connect()
+			backup := b.server.Backup()
+			const invoice = "INSERT INTO ferry.calls (key, destination, payload) VALUES ('invoice', $1, $2)"
+			b.exec(invoice, payee, "{}")
+			b.becomes("SELECT index FROM ferry.calls", "1")
+			b.becomes(unended+" AND destination = 'north/echo'", "0")
+			b.fallBack(backup)
+			b.exec(`CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + linger("reserved") + `;
+					RETURN NULL; END $$;
+				CREATE TRIGGER slow AFTER UPDATE OF reason ON ferry.calls FOR EACH ROW EXECUTE FUNCTION slow()`)
+			b.exec(invoice, payee, `{"another": true}`)
+			b.send(payment(0, "ann", -1000))
+			b.connect()
+			b.waitsFor("voting", "could spend what call invoice.*ferry."+list, "reserved")
+		})
+	}
+}
+
+func TestARestartDoesNotTakeBackTheOperatorsWordOnAnOpenCall(t *testing.T) {
+	b := south(t)
+	b.connect()
+	backup := b.server.Backup()
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('lost', 'north/bank')")
+	b.becomes("SELECT index FROM ferry.calls", "1")
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("DELETE FROM ferry.open_calls RETURNING key", "lost")
+	b.send(payment(0, "bob", 1))("executed")
+	b.reconnect()
+	b.becomes(replayed, "true")
+	b.is("SELECT key FROM ferry.unbooked", "")
+	b.Process("south.copy0").Kill()
+	_, err := b.Client("south").Cancel(b.Ctx, "bank", "lost")
+	b.Must(err)
+	b.connect()
+	b.becomes("SELECT lost FROM ferry.strays", "false")
+}
+
+func TestALongCallsOutcomeEndsNoWaitForALostRow(t *testing.T) {
+	const long = "INSERT INTO ferry.calls (key, destination, long) VALUES ('long', 'north/echo', true);"
+	b := south(t)
+	b.loseRows(insert("a") + long + insert("c"))
+	b.exec(long + insert("c"))
+	b.connect()
+	b.becomes(written, "2")
+	b.waitsFor("order", "call a,", "steps WHERE index = 3")
+	b.exec(insert("a"))
+	b.becomes(written, "2, 1, 3")
+	b.becomes(problems, "")
+}
+
+func TestLargeDeferredOutcomesAreResumedAFewAtATime(t *testing.T) {
+	const pair = "'south/bank to north/echo lane 0'"
+	b := south(t)
+	b.exec(`INSERT INTO ferry.pairs VALUES (` + pair + `, 0, 0, 0);
+		INSERT INTO ferry.strays (pair, index, key, outcome, lost) VALUES (` + pair + `, 1, 'a', 'executed', true);
+		SELECT ferry.defer_outcome(jsonb_populate_record(NULL::ferry.inbox, jsonb_build_object('pair', ` + pair + `,
+			'index', n, 'key', n::text, 'verdict', 'executed', 'result', repeat('x', 1 << 18))), NULL)
+		FROM generate_series(2, 41) n;
+		DELETE FROM ferry.strays; SELECT ferry.review_deferred('south/bank')`)
+	b.is("SELECT min(index), max(index) FROM ferry.inbox", "2 17")
+}
+
 func TestNoBerthIsSoldAgainWhileTheBooksDifferFromWhatACallerWasTold(t *testing.T) {
 	b := south(t)
 	b.exec("CREATE TABLE berths (n integer PRIMARY KEY); CREATE TABLE first AS SELECT 1 AS n")

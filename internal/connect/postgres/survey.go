@@ -51,7 +51,8 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 		err = t.noteOpenCalls(ctx, keys)
 	}
 	if err == nil {
-		suspects, err = t.unexplained(ctx, keys, earlier)
+		const query = "SELECT * FROM ferry.suspects($1, $2, $3, $4)"
+		suspects, err = t.unmatched(ctx, query, t.id, t.Service, keys, earlier)
 	}
 	if err != nil {
 		return nil, err
@@ -64,17 +65,42 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 }
 
 // noteOpenCalls takes the keys of calls that were open. A row may have been deleted since, so only a call that is still
-// open once its row is seen to be missing proves a restore.
+// open once its row is seen to be missing, or to be another's, proves a restore. So does such a call in the inbox.
 func (t *term) noteOpenCalls(ctx context.Context, keys []string) error {
-	var rowless, lost []string
+	var rowless, usurped, lost, ended []string
 	err := t.work.QueryRow(ctx, "SELECT ferry.rowless($1, $2)", t.Service, keys).Scan(&rowless)
-	if err == nil && len(rowless) > 0 {
+	if err == nil && len(keys) > 0 { // This comes second, so that no row is entered unseen between the two.
+		usurped, err = t.findUsurped(ctx, keys)
+	}
+	if rowless = append(rowless, usurped...); err == nil && len(rowless) > 0 {
 		lost, err = t.openKeys(ctx, func(open *openCalls) error { t.askForKeys(ctx, open, rowless); return nil })
 	}
 	if err == nil {
-		_, err = t.own.Exec(ctx, "SELECT ferry.note_open_calls($1, $2, $3, $4)", t.id, t.Service, keys, lost)
+		ended, err = t.findUsurped(ctx, nil)
+	}
+	if err == nil {
+		const note = "SELECT ferry.note_open_calls($1, $2, $3, $4)"
+		_, err = t.own.Exec(ctx, note, t.id, t.Service, keys, append(lost, ended...))
 	}
 	return err
+}
+
+// claimantsAtOnce bounds the rows whose content is in memory.
+const claimantsAtOnce = 256
+
+// findUsurped returns those of some calls' keys whose rows have other content. With nil it looks at the inbox's.
+func (t *term) findUsurped(ctx context.Context, keys []string) (usurped []string, _ error) {
+	if err := t.work.QueryRow(ctx, "SELECT ferry.claimed_keys($1, $2)", t.Service, keys).Scan(&keys); err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(keys, claimantsAtOnce) {
+		others, err := t.unmatched(ctx, "SELECT * FROM ferry.claimants($1, $2)", t.Service, some)
+		if err != nil {
+			return nil, err
+		}
+		usurped = append(usurped, others...)
+	}
+	return usurped, nil
 }
 
 // A suspect is a result of ferry.suspects. It has a destination if code has made a row with its key.
@@ -90,9 +116,9 @@ func (t *term) isCall(ctx context.Context, source string, s suspect) (bool, erro
 	return s.call(&ferryv1.Pair{From: source, To: s.Destination, Lane: s.Lane}, "").Matches(status), err
 }
 
-// unexplained returns the keys of the suspects, but for those whose rows the ledger will answer with their calls.
-func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]string, error) {
-	result, _ := t.work.Query(ctx, "SELECT * FROM ferry.suspects($1, $2, $3, $4)", t.id, t.Service, open, earlier)
+// unmatched returns the keys of a query's suspects, but for those whose rows the ledger will answer with their calls.
+func (t *term) unmatched(ctx context.Context, query string, args ...any) ([]string, error) {
+	result, _ := t.work.Query(ctx, query, args...)
 	suspects, err := pgx.CollectRows(result, pgx.RowToStructByNameLax[suspect])
 	keys := make([]string, len(suspects))
 	var asking errgroup.Group

@@ -101,16 +101,17 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 	var answers []string
 	var results [][]byte
 	var failure *string
-	voteOn := func(vouched uint64) error {
+	voteOn := func(maker uint64) error {
 		const call = "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $10, $9, $11)"
-		return t.work.QueryRow(ctx, call, append(args, run.Early, vouched)...).Scan(&answers, &results, &failure)
+		return t.work.QueryRow(ctx, call, append(args, run.Early, maker)...).Scan(&answers, &results, &failure)
 	}
 	err := voteOn(0)
-	if err == nil && failure != nil && len(answers) == 0 {
+	for reached := uint64(0); err == nil && failure != nil && len(answers) == 0; {
 		var maker uint64
-		if maker, err = t.findMaker(ctx, args); maker > 0 {
-			err = voteOn(maker)
+		if maker, err = t.findMaker(ctx, args); maker <= reached {
+			break
 		}
+		reached, err = maker, voteOn(maker)
 	}
 	if err == nil && failure != nil && len(answers) == 0 {
 		err = errors.New(*failure)
@@ -127,7 +128,8 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferr
 }
 
 // findMaker returns the index of an offered call whose reserve makes a lost row again under the app's key, or 0. The
-// row's content must be its call's too, since a key from a counter comes again for another call.
+// row's content must be its call's too, since a key from a counter comes again for another call. Even so the offered
+// call may be a new one, so it gets no vote while anything else is missing.
 func (t *term) findMaker(ctx context.Context, offered []any) (uint64, error) {
 	type remade struct {
 		suspect

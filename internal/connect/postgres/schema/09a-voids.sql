@@ -23,18 +23,19 @@ BEGIN
   END IF;
 END $$;
 
--- The calls up to the index vouched are known to have been reserved by a database that is lost.
+-- While the books differ from the ledger, the calls up to the index maker are reserved, but get no vote.
 DROP PROCEDURE ferry.vote_on;
 CREATE PROCEDURE ferry.vote_on(
   copy text, line text, lock_ms integer, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[],
   deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text, early boolean DEFAULT false,
-  documents text[] DEFAULT NULL, vouched bigint DEFAULT 0
+  documents text[] DEFAULT NULL, maker bigint DEFAULT 0
 ) LANGUAGE plpgsql AS $$
 DECLARE
   began timestamptz := clock_timestamp();
   allowed integer;
   checked boolean;
   lacking boolean;
+  barred text;
   c ferry.incoming;
   v ferry.vote;
   decided bigint;
@@ -56,6 +57,8 @@ BEGIN
     IF i = 1 THEN
       lacking := ferry.discrepancy() IS NOT NULL;
     END IF;
+    barred := coalesce(barred, CASE WHEN lacking THEN ferry.bars_reserve(line, c.index) END);
+    EXIT WHEN barred IS NOT NULL AND c.index > maker;
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
       r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal, r.attachments)
@@ -78,8 +81,6 @@ BEGIN
     ELSIF EXISTS (SELECT FROM ferry.voids g WHERE g.pair = line AND g.index = c.index AND g.deadline = c.deadline) THEN
       v := ferry.refuse('the call was given up at its deadline by clocks that were ahead, so send it again');
     ELSE
-      failure := CASE WHEN lacking AND c.index > vouched THEN ferry.bars_reserve(line, c.index) END;
-      EXIT WHEN failure IS NOT NULL;
       BEGIN
         v := ferry.run_app('reserve', c, NULL);
         SELECT * INTO v.answer, c.result_attachments FROM ferry.detach(v.answer);
@@ -106,11 +107,14 @@ BEGIN
       c.result := v.result;
       INSERT INTO ferry.incoming SELECT c.*;
     END IF;
-    answers[i] := array_to_string(v.answer || CASE v.answer WHEN 'accept' THEN c.result_attachments END, ' ');
-    results[i] := v.result;
+    IF barred IS NULL THEN
+      answers[i] := array_to_string(v.answer || CASE v.answer WHEN 'accept' THEN c.result_attachments END, ' ');
+      results[i] := v.result;
+    END IF;
     COMMIT;
-    EXIT WHEN clock_timestamp() - began > interval '50 milliseconds';
+    EXIT WHEN barred IS NULL AND clock_timestamp() - began > interval '50 milliseconds';
   END LOOP;
+  failure := coalesce(failure, barred);
   IF failure IS NULL THEN
     DELETE FROM ferry.problems WHERE pair = line AND kind = 'voting';
   END IF;

@@ -14,16 +14,47 @@ END;
 -- A call with no row outlasts the replay here, until it has its outcome.
 ALTER TABLE ferry.open_calls ADD lasts boolean NOT NULL DEFAULT false;
 
+-- These calls have been entered there. One that is gone from there with no outcome has had the operator's word.
+CREATE TABLE ferry.lost_calls (source text COLLATE "C", key text COLLATE "C", PRIMARY KEY (source, key));
+
+CREATE FUNCTION ferry.is_excused(service text, call text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM ferry.lost_calls WHERE source = service AND key = call)
+    AND NOT EXISTS (SELECT FROM ferry.open_calls WHERE source = service AND key = call);
+END $$;
+
+-- The lost keys are those of calls that are known to have no row, or one that says otherwise.
 CREATE OR REPLACE FUNCTION ferry.note_open_calls(copy text, service text, open text[], lost text[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM ferry.fence(copy);
-  INSERT INTO ferry.open_calls SELECT DISTINCT service, k COLLATE "C", k IN (SELECT unnest(lost)) FROM unnest(open) k
-  WHERE NOT EXISTS (SELECT FROM ferry.calls WHERE source = service AND key = k AND index IS NOT NULL)
-  ORDER BY 2 ON CONFLICT ON CONSTRAINT lost_rows_pkey DO UPDATE SET lasts = true WHERE excluded.lasts;
-  INSERT INTO ferry.restores (proof)
-  SELECT format('call %s of %s has no row', k, service) FROM unnest(lost) k WHERE k <> '' LIMIT 1;
+  WITH noted AS (
+    INSERT INTO ferry.open_calls SELECT DISTINCT service, k COLLATE "C", k IN (SELECT unnest(lost)) FROM unnest(open) k
+    WHERE NOT EXISTS (SELECT FROM ferry.calls WHERE source = service AND key = k AND index IS NOT NULL)
+      AND NOT ferry.is_excused(service, k)
+    ORDER BY 2 ON CONFLICT ON CONSTRAINT lost_rows_pkey DO UPDATE SET lasts = true WHERE excluded.lasts
+    RETURNING key, lasts)
+  INSERT INTO ferry.lost_calls SELECT service, key FROM noted WHERE lasts ORDER BY key ON CONFLICT DO NOTHING;
+  INSERT INTO ferry.restores (proof) SELECT format('call %s of %s has no row', k, service) FROM unnest(lost) k
+  WHERE k <> '' AND NOT ferry.is_excused(service, k) LIMIT 1;
 END $$;
+
+-- The app's own keys go back with its books, so a new row may have a lost call's. Only its content tells, until the
+-- ledger has answered it. This gives those of some keys whose rows have no index, or with NULL those of the inbox.
+CREATE FUNCTION ferry.claimed_keys(service text, keys text[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT k FROM unnest(coalesce(keys, ARRAY(
+      SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!' AND NOT late))) k
+    WHERE ferry.code_may_make(k) AND (SELECT index IS NULL FROM ferry.calls WHERE source = service AND key = k));
+END $$;
+
+CREATE FUNCTION ferry.claimants(service text, keys text[]) RETURNS TABLE (
+  key text, destination text, lane integer, body bytea, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[],
+  attachments jsonb
+) LANGUAGE sql STABLE AS $$
+  SELECT c.key, c.destination, c.lane, x.*, ferry.attached(c.attachments, c.legs)
+  FROM ferry.calls c, ferry.content(c.payload, c.bytes, c.legs) x WHERE c.source = service AND c.key = ANY (keys)
+$$;
 
 -- A stray is lost if an earlier database may have made its call. Any other is the call of another program.
 ALTER TABLE ferry.strays ADD lost boolean NOT NULL DEFAULT false;
@@ -35,7 +66,8 @@ CREATE INDEX strays_lost ON ferry.strays (pair, index) WHERE lost;
 CREATE OR REPLACE FUNCTION ferry.add_strays(events ferry.inbox[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO ferry.strays (pair, index, key, outcome, reason, result_bytes, lost)
-  SELECT pair, index, key, verdict, reason, result, left(key, 1) NOT IN ('', '~') AND (
+  SELECT pair, index, key, verdict, reason, result, left(key, 1) NOT IN ('', '~')
+    AND NOT ferry.is_excused(split_part(pair, ' ', 1), key) AND (
       EXISTS (SELECT FROM ferry.open_calls o WHERE o.source = split_part(e.pair, ' ', 1) AND o.key = e.key)
       OR (height > (SELECT horizon FROM ferry.service_checks WHERE service = split_part(e.pair, ' ', 1))) IS NOT TRUE)
   FROM unnest(events) e ON CONFLICT DO NOTHING;

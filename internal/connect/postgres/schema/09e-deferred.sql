@@ -8,6 +8,7 @@ CREATE TABLE ferry.deferred (
   index bigint,
   key text NOT NULL,
   event jsonb NOT NULL,
+  size integer NOT NULL,
   resumed boolean NOT NULL DEFAULT false,
   PRIMARY KEY (pair, index)
 );
@@ -37,12 +38,12 @@ BEGIN
   END IF;
   e.late := true;
   e.height := NULL;
-  INSERT INTO ferry.deferred VALUES (e.pair, e.index, e.key, to_jsonb(e));
+  INSERT INTO ferry.deferred VALUES (e.pair, e.index, e.key, to_jsonb(e), coalesce(octet_length(e.result), 0));
   RETURN true;
 END $$;
 
--- This puts those of a pair's deferred outcomes back in the inbox that no gap precedes. It waits for no lock, since a
--- copy's heartbeat runs it too, and the next one tries again.
+-- This puts a pair's next deferred outcomes back in the inbox, if no gap precedes them. A copy's heartbeat runs it too,
+-- so it takes 4 MiB at most, and waits for no lock.
 CREATE FUNCTION ferry.resume_outcomes(line text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   gap bigint;
@@ -58,8 +59,9 @@ BEGIN
   IF FOUND THEN
     WITH due AS (
       UPDATE ferry.deferred SET resumed = true WHERE pair = line AND index = ANY (ARRAY(
-        SELECT index FROM ferry.deferred WHERE pair = line AND index < gap AND NOT resumed
-        ORDER BY index LIMIT 1024 FOR UPDATE SKIP LOCKED))
+        SELECT index FROM (SELECT index, sum(size) OVER (ORDER BY index) - size AS before FROM (
+          SELECT index, size FROM ferry.deferred WHERE pair = line AND index < gap AND NOT resumed
+          ORDER BY index LIMIT 1024 FOR UPDATE SKIP LOCKED) next) sums WHERE before < 4 << 20))
       RETURNING index, event)
     SELECT array_agg(jsonb_populate_record(NULL::ferry.inbox, event || jsonb_build_object('ordinal', index)))
     INTO events FROM due;
@@ -76,4 +78,21 @@ BEGIN
   DELETE FROM ferry.problems WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM ferry.problems p WHERE pair > service || ' ' AND pair < service || '!' AND kind = 'order'
       AND NOT EXISTS (SELECT FROM ferry.deferred d WHERE d.pair = p.pair) FOR UPDATE SKIP LOCKED));
+END $$;
+
+-- This follows the writing of a row's outcome. That of a long call or a deal has no turn, and so passes no stray.
+CREATE OR REPLACE FUNCTION ferry.review_strays(e ferry.inbox, c ferry.calls) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  has_turn boolean := NOT c.long AND c.legs IS NULL;
+  overtaken boolean;
+BEGIN
+  UPDATE ferry.strays SET passed = true WHERE pair = e.pair AND index < e.index AND NOT passed AND has_turn;
+  IF e.late THEN
+    DELETE FROM ferry.strays WHERE pair = e.pair AND index = e.index RETURNING passed INTO overtaken;
+    DELETE FROM ferry.problems WHERE pair = e.pair AND kind = 'stray'
+      AND NOT EXISTS (SELECT FROM ferry.strays WHERE pair = e.pair);
+    PERFORM ferry.report(e.pair, 'disorder', format('call %s had its outcome written after that of a later call, since '
+      || 'its row was made again late: if a trigger counts on their order, check what it has booked', e.key))
+    WHERE overtaken AND has_turn;
+  END IF;
 END $$;
