@@ -22,7 +22,7 @@ Models that wrote none of the code listed the faults that `d3d813ff` admits, and
 | L11 | A wrong clock has a call reserved twice | Fixed | [Entry](bugs/wrong-clock-reserves-a-call-twice.md) |
 | L12 | Wrong settlements split a deal | Fixed under rules 8 only | [two-lost-legs](two-lost-legs.md) |
 | L13 | Liars in a deal | Open. Legs that check no terms have a proof, and **no test**. For two liars a fix was modelled, and is untried. | [liars-in-a-deal](liars-in-a-deal.md) |
-| L14 | A lone adapter is believed | Narrowed to loopback, and to the admin's commands. Those have **no test**. | [Entry](bugs/lone-adapter-off-loopback.md) |
+| L14 | A lone adapter is believed | Narrowed to loopback, and to the admin's commands | [Entry](bugs/lone-adapter-off-loopback.md) |
 | L15 | `vouch` is silent about the archive's later blocks | Fixed | [Entry](bugs/vouch-gives-up-what-the-bucket-has.md) |
 | L16 | A wrong flag loses calls | Narrowed, since no flag overrides what is in reach. The rest has a proof, and **no test**. | [operators-words](operators-words.md#a-wrong-flag) |
 | L17 | A reseat's order is crowded out | Narrowed to the loss of every restored machine, with **no test** | [Entry](bugs/order-reaches-too-few-nodes.md) |

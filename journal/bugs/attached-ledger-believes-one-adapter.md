@@ -26,4 +26,4 @@ A state statement on the chain would cover the second row, with a chain upgrade.
 
 That table was partly wrong: a block's whole record is in the module's store, so a header proves its events with no upgrade. The adapter now
 [proves all that it reads](../cosmos-light-client.md) from its node. Its readers do not, so the fault model names a lone adapter as trusted.
-[That is now only on loopback](lone-adapter-off-loopback.md). Until then `TestALedgersOnlyAdapterIsNotBelieved` showed that, as an expected failure.
+[That is now only on loopback](lone-adapter-off-loopback.md). The admin's commands still believe one anywhere. `TestALedgersOnlyAdapterIsNotBelieved` shows what is left, as an expected failure.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -43,6 +44,15 @@ func TestALedgersOnlyAdapterIsEnough(t *testing.T) {
 	if string(response.GetRegistry()) != "truth" {
 		t.Errorf("got %q: %v", response.GetRegistry(), err)
 	}
+}
+
+func TestALedgersOnlyAdapterIsNotBelieved(t *testing.T) {
+	nodes := serve(t, attached, says(7, "lie"))
+	var wrong error
+	if response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err == nil {
+		wrong = fmt.Errorf("the read gives %q", response.GetRegistry())
+	}
+	openbug.Shows(t, "A Cosmos chain's only adapter is believed by its admin, and on loopback", wrong)
 }
 
 func TestASecondAdapterThatIsDownStopsNoRead(t *testing.T) {
