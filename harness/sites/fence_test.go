@@ -17,6 +17,8 @@ import (
 
 	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // cutPower ends port's processes, and clears their machines' memory.
@@ -128,16 +130,33 @@ func TestAStoreIsProbedAgainAtEachStart(t *testing.T) {
 	w.Eventually("doctor", "it ignores If-None-Match")
 }
 
+// Only the last release runs a ledger that has off-site blocks and no fence. Its admin has this one.
 func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
 	t.Parallel()
+	released := testnet.BuildLastRelease(t, "cmd/ferry")
 	bucket, heeds := carelessBucket(t)
-	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite, port.Rules = bucket, true, 6 })
+	w := generate(t, func(port *netfile.LedgerPlan) {
+		port.Archive, port.OffSite, port.Rules, port.Services = bucket, true, 6, testnet.Ledger("port").Services
+	})
+	testnet.KeepPorts(t, w.Network)
+	specs := launch.Specs(w.Layout, w.portProcesses())
+	for i := range specs {
+		specs[i].Binary = released
+	}
+	w.Must(w.Group.StartAll(w.Ctx, specs))
+	w.Start()
 	w.Eventually("call port/echo bank/echo", "executed")
 	w.Eventually("admin upgrade port", "nothing was sent", "store cannot fence a ledger")
 	w.Eventually("call port/echo bank/echo --key refused", "executed")
 	heeds.Store(true)
 	for _, node := range portNodes {
 		w.Revive(node)
+	}
+	w.Succeeds("admin upgrade port", "rules 7")
+	w.Eventually("call port/echo bank/echo --key fenced", "executed")
+	for _, p := range w.portProcesses() {
+		w.Stop(p.Name)
+		w.Start(p.Name)
 	}
 	w.Succeeds("admin upgrade port", "rules 8")
 	w.Eventually("call port/echo bank/echo --key upgraded", "executed")

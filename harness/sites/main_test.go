@@ -72,6 +72,13 @@ type world struct {
 }
 
 func start(t *testing.T, change func(port *netfile.LedgerPlan), others ...netfile.LedgerPlan) *world {
+	w := generate(t, change, others...)
+	w.Start()
+	return w
+}
+
+// generate is start with no process running.
+func generate(t *testing.T, change func(port *netfile.LedgerPlan), others ...netfile.LedgerPlan) *world {
 	turn.Wait(t, 12)
 	books := [2]string{"books", "books"}
 	port, bank := testnet.Ledger("port", books), testnet.Ledger("bank", books)
@@ -86,7 +93,6 @@ func start(t *testing.T, change func(port *netfile.LedgerPlan), others ...netfil
 		netfile.Plan{Name: "test", Ledgers: append([]netfile.LedgerPlan{port, bank}, others...), Relays: 2})
 	w.Must(err)
 	w.copy(w.Layout.Keys, w.saved)
-	w.Start()
 	return w
 }
 
