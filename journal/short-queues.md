@@ -21,13 +21,15 @@ The tests have 0.7.0's workload and bounds again, and count lateness from when a
 | 0.7.0's tests | fail, up to 169 s late | pass | pass |
 | The model's 20 s flood with long timeouts, seed 1: refused, and p99.9 | 0; 31 s | 22,448; 8.2 s | 22,448; 8.2 s |
 | Its floods with short timeouts: refused in all | 904,845 | 927,207 | 904,845 |
-| `long-surge` on real processes: refused of 82,728 | 0 | | 31,775 |
-| Its wait to be saved and its wait for the worker, at p99 | 43 s for the whole call | | 6.8 and 7.0 s |
-| `payment-run` on four cores, seeds 5203 and 5205: refused | 0, 0 | 0, 0 | not run |
-| Seed 5204, in three runs | 0, 0, 818 | 1,692, 225, 12,865 | 7,367 in one, with threads waiting for the disk 35% of the time |
+| `long-surge` on real processes: refused of 82,728 | 0 | | 31,715 |
+| Its wait to be saved and its wait for the worker, at p99 | 43 s for the whole call | | 7.4 and 6.0 s |
+| `payment-run` on four cores, seeds 5203 and 5205: refused | 0, 0 | 0, 0 | **7,709, 16,961**, with under 1% of the machine idle |
+| Seed 5204, in three runs | 0, 0, 818 | 1,692, 225, 12,865 | 7,367 with 6% idle, and 0 with 24% |
+| Two networks side by side at a third of the rate, seeds 5203 and 5205 | 3,609, 3,164 | | 3,433, 1,314 |
 
 Each real figure is one run, on a machine with several times more work than cores, and the runs that refused had the slowest blocks. So they do not prove [the second design](../experiments/admission/README.md) worse. But it refuses a payment sooner, which is the bug that [waiting unsaved](waiting-unsaved.md) had mended.
 The third cannot: a flow with short timeouts takes the same decisions as before, and the model's scores for those are the same to the call.
+Its refusals above were mostly for the source's own starved blocks. Only the runs side by side met the same machine, and there it refused no more. `payment-run` still needs five seeds on a quiet one.
 
 ## What it costs
 
@@ -45,5 +47,5 @@ Where short and long timeouts share a flow, only the line counts, and calls can 
 | A long stated queue that stands is an overload. | A small `relay-loss` refused 29 calls to a worker whose blocks and finality take 3 s each. | It must grow, and the bounds stretch with the trip. |
 | Saved calls should count only once they are late. | A worker at a sixth of its pace was not limited within 10 s. | The same. |
 
-Eight ledgers of `relay-loss` with workers, at 11,000 calls a second on four cores that other work filled, refused 43,629 and 154,396 calls. In the second the ledgers themselves were overloaded. At 3,200 a second, side by side with the build before, neither refused any.
+Eight ledgers of `relay-loss` with workers, at 11,000 calls a second on four cores that other work filled, refused 43,629 and 154,396 calls. In the second the ledgers themselves were overloaded. At 3,200 a second, side by side with the build before, neither refused any, and nor did `hot-stall` at that rate.
 The brief's scenarios were not run at full size with this rule.

@@ -19,6 +19,9 @@ Take an honest callee whose gateways are down, and a liar. Both send the same re
 | A receipt that proves knowledge of the salt | The ledger has no salts, and a gateway has none before the copy comes. A liar can also pose as release 0.7.0. |
 | An ID that is a public key, with which the receipt is signed | Nothing, for new documents. It is a new format, which members on 0.7.0 could not check, and every stored ID would stay as it is. |
 
+The first [was built](../../experiments/held-outcomes/README.md), and does keep the app from its own copy. But an honest callee whose transfer never came held that outcome, and the pair's next, for all of a simulated month.
+None of its two calls settled where the caller had the document, and both did where it had not, so a peer can learn that too. That trades the wrong answer for a halt and a leak.
+
 The last is the way, in a release that may change the format. The content is always the right one for its ID.
 
 **Test.** `TestA4AnAppCanTellThatACalleeHasOnlyNamedItsDocument`, which is expected to fail.
