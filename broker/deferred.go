@@ -307,6 +307,9 @@ func (b *Block) complete(op *txn.Op) event.Result {
 	if !b.service(op.Service).isWorker() {
 		return refuse(event.UnknownService, "%s has no worker's service %s", b.broker.config.Ledger, op.Service)
 	}
+	if op.Key != "" && b.isWithdrawn(op.Service, op.Key) {
+		return refuse(event.Barred, "the completion's fence is closed")
+	}
 	e := b.endingOf(op.Service, &contract.Completion{
 		Pair: contract.Pair{From: op.Peer, Lane: op.Lane}, Index: op.Index, Refuse: !op.Accept, Result: op.Body,
 	})

@@ -28,6 +28,8 @@ var storiesSince = map[uint32]map[string]story{
 		"largest writes": {play: largestWrites},
 	},
 	8: {
+		"fenced completions": {play: fencedCompletions},
+
 		"votes in parts": {play: votesInParts}, "late admission": {play: lateAdmission},
 
 		"compared mask": {play: comparedMask}, "withdrawn dated invocation": {play: withdrawnDatedInvocation},

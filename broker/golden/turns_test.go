@@ -142,3 +142,16 @@ func timerBehindPendingCalls(w *world) {
 	s.rounds(2, s.b)
 	s.is(s.ran(s.b, "Timer"), 1)
 }
+
+func fencedCompletions(w *world) {
+	s := w.stage("abc", clerk()).acquainted()
+	s.do(s.a, s.deal("", time.Hour, "b/worker", "c/echo"))
+	s.rounds(1)
+	op := txn.Op{Kind: txn.Vote, Service: "worker", Peer: txn.AddressOf("a/app"), Index: 1, Long: true, Accept: true}
+	s.do(s.b, op, txn.Op{Kind: txn.Withdraw, Service: "worker", Key: txn.FenceKey(0)})
+	for fence, deferred := range []int{1, 0} {
+		op.Kind, op.Long, op.Accept, op.Key = txn.Complete, false, false, txn.FenceKey(uint64(fence))
+		s.do(s.b, op)
+		s.is(routeOf(s.b, s.a).Deferred, deferred)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -34,6 +35,9 @@ func (g *gateway) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*
 	}
 	e := submit.Entry{Op: txn.Op{Kind: txn.Complete, Service: service.Name, Peer: txn.AddressOf(req.Pair.GetFrom())}}
 	e.Op.Index, e.Op.Accept = req.Index, !req.Refuse
+	if g.access.Load().rules >= registry.GuardedRules {
+		e.Op.Key = req.Unless
+	}
 	if e.Op.Body, e.Failure = content.Body(req.Result, req.Text, req.Json); e.Failure == nil {
 		e.Failure = attach(&e.Op, req.Attachments)
 	}

@@ -146,6 +146,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
 - [complete-prepares-a-leg-and-says-it-failed](complete-prepares-a-leg-and-says-it-failed.md): A completion prepared a leg, and was reported as void.
 - [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
+- [completion-held-up-through-a-restore-counts](completion-held-up-through-a-restore-counts.md): A completion that was held up through a restore still counted.
 - [compressed-upload-arrives-as-gzip](compressed-upload-arrives-as-gzip.md): A compressed upload arrived as gzip's bytes.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
 - [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.

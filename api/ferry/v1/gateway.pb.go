@@ -4663,7 +4663,10 @@ type CompleteRequest struct {
 	Text   string          `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
 	Json   *structpb.Value `protobuf:"bytes,6,opt,name=json,proto3" json:"json,omitempty"`
 	// They go with the result of a call that is executed, and is no leg.
-	Attachments   []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments []*Attachment `protobuf:"bytes,45,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// The key of one of the service's fences. Once that is withdrawn, this fails with `WITHDRAWN` and has no effect.
+	// Rules 7 ignore it.
+	Unless        string `protobuf:"bytes,46,opt,name=unless,proto3" json:"unless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4745,6 +4748,13 @@ func (x *CompleteRequest) GetAttachments() []*Attachment {
 		return x.Attachments
 	}
 	return nil
+}
+
+func (x *CompleteRequest) GetUnless() string {
+	if x != nil {
+		return x.Unless
+	}
+	return ""
 }
 
 // CompleteResponse says that the call is not pending as of a block. Only Verdicts tells how it ended.
@@ -5728,7 +5738,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\aheld_ms\x18\x03 \x01(\x04R\x06heldMs\":\n" +
 	"\fVoteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04void\x18\x02 \x01(\rR\x04void\"\xf3\x01\n" +
+	"\x04void\x18\x02 \x01(\rR\x04void\"\x8b\x02\n" +
 	"\x0fCompleteRequest\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -5736,7 +5746,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x04json\x126\n" +
-	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\">\n" +
+	"\vattachments\x18- \x03(\v2\x14.ferry.v1.AttachmentR\vattachments\x12\x16\n" +
+	"\x06unless\x18. \x01(\tR\x06unless\">\n" +
 	"\x10CompleteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04void\x18\x02 \x01(\bR\x04void\"h\n" +

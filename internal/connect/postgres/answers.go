@@ -85,7 +85,7 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 		case f.Verb != "call":
 			// A cancel must not overtake its call.
 			if a.err = broken; broken == nil {
-				ask(func() { a.err = l.order(ctx, f.row) })
+				ask(func() { a.err = l.order(ctx, f.row, f.fence) })
 			}
 			continue
 		case f.found != nil:
@@ -151,9 +151,9 @@ func answered(ctx context.Context, page []flight) int {
 }
 
 // order passes on a cancel or a completion.
-func (l *line) order(ctx context.Context, r row) (err error) {
+func (l *line) order(ctx context.Context, r row, fence string) (err error) {
 	if r.Verb != "cancel" {
-		return complete(ctx, l.ledger.Complete, l.pair, r)
+		return complete(ctx, l.ledger.Complete, l.pair, r, fence)
 	}
 	// A key whose row was not saved has no call, or else another's.
 	var saved bool

@@ -13,9 +13,9 @@ type completer func(context.Context, *ferryv1.CompleteRequest) (*ferryv1.Complet
 // complete passes on the app's end of a deferred call. The app cannot complete it again, so a result that is too large,
 // or names a document that the service lacks, ends it as such a vote would.
 // No other refusal changes what the app said.
-func complete(ctx context.Context, ledger completer, pair *ferryv1.Pair, r row) error {
+func complete(ctx context.Context, ledger completer, pair *ferryv1.Pair, r row, fence string) error {
 	request := &ferryv1.CompleteRequest{Pair: pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body}
-	request.Attachments = r.attachments(0)
+	request.Attachments, request.Unless = r.attachments(0), fence
 	_, err := ledger(ctx, request)
 	switch refusal, is := errors.AsType[*client.Refusal](err); {
 	case is && refusal.TooLarge:

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -17,7 +18,22 @@ func TestACompletionThatIsInvalidForAnotherReasonDoesNotBecomeARefusal(t *testin
 		}
 		return nil, invalid
 	}
-	if err := complete(t.Context(), ledger, nil, row{Verb: "accept", Index: 1}); !errors.Is(err, invalid) {
+	if err := complete(t.Context(), ledger, nil, row{Verb: "accept", Index: 1}, ""); !errors.Is(err, invalid) {
 		t.Errorf("it ended with %v, and so would not be reported and tried again", err)
+	}
+}
+
+func TestEachAttemptAtACompletionNamesItsFence(t *testing.T) {
+	var named []string
+	ledger := func(_ context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
+		if named = append(named, req.Unless); !req.Refuse {
+			return nil, &client.Refusal{TooLarge: true}
+		}
+		return new(ferryv1.CompleteResponse), nil
+	}
+	fence := client.FenceKey(3)
+	err := complete(t.Context(), ledger, nil, row{Verb: "accept", Index: 1}, fence)
+	if err != nil || !slices.Equal(named, []string{fence, fence}) {
+		t.Errorf("its attempts named %q, and it ended with %v", named, err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // A service's fences are numbered keys on its ledger, which are withdrawn in order. Each call names one, and is saved
 // only while that is open. A line picks the fence before the flush which shows that its database still has the row. So
 // a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
-// wherever it is held up. See journal/connector-fence.md.
+// wherever it is held up. So it is with a completion. See journal/connector-fence.md.
 
 // closeFence returns once each call that was sent before shows in the client's reads, or never will.
 func (t *term) closeFence(ctx context.Context) error {
@@ -67,7 +67,7 @@ func (t *term) pickFence(ctx context.Context, latest uint64) (string, error) {
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.
 func (l *line) passFence(ctx context.Context, began uint64, failure error) error {
 	refusal, is := errors.AsType[*client.Refusal](failure)
-	if !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
+	if !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER && refusal.Cause != ferryv1.Cause_CAUSE_WITHDRAWN {
 		return failure
 	}
 	switch err := l.findFenceNow(ctx); {

@@ -185,3 +185,17 @@ func TestACopyGoesBackToAFenceThatARestoredLedgerHasOpen(t *testing.T) {
 		t.Errorf("its calls name %q, with the error %v", fence, err)
 	}
 }
+
+func TestACompletionPassesAFenceThatAnotherCopyHasClosed(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.connect()
+	b.becomes(surveyed, "true")
+	b.closeFences(6)
+	call := payment(0, "nobody", 1)
+	call.Long = true
+	ends := b.send(call)
+	b.becomes("SELECT ferry.complete(id, ferry.refuse('no')) FROM ferry.incoming", "true")
+	ends("rolled_back")
+	b.becomes(problems, "")
+}

@@ -129,6 +129,8 @@ func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
 // flight is a row on its way. A call has what Send returned.
 type flight struct {
 	row
+	// fence is the key that was picked for the row.
+	fence   string
 	pending *client.Pending
 	err     error
 }
@@ -281,7 +283,7 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 	brief, cancel := context.WithTimeout(ctx, recordAfter)
 	defer cancel()
 	for patience := ctx; len(l.unsent) > 0; patience = brief {
-		f := flight{row: l.unsent[0]}
+		f := flight{row: l.unsent[0], fence: l.unless}
 		if f.Verb == "call" && f.found == nil {
 			f.pending, f.err = sender.Send(patience, f.call(l.pair, l.unless))
 			if f.err != nil && patience.Err() != nil {
@@ -330,7 +332,8 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 		}
 	}
 	readying, ready := errgroup.WithContext(ctx)
-	if latest := l.fence.Load(); slices.ContainsFunc(rows, func(r row) bool { return r.mayCall() }) {
+	namesFence := isIncoming(l.name) || slices.ContainsFunc(rows, func(r row) bool { return r.mayCall() })
+	if latest := l.fence.Load(); namesFence {
 		readying.Go(func() (err error) {
 			l.unless, err = l.pickFence(ready, latest)
 			return err

@@ -11,6 +11,11 @@ const LongRules = 5
 // longPrefix comes before a Send that has Long set.
 const longPrefix = 0x21
 
+// completeUnless is the first byte of a Complete that has a Key, which comes next.
+const completeUnless = 0x24
+
+func (op *Op) isFencedCompletion() bool { return op.Kind == Complete && op.Key != "" }
+
 func (op *Op) appendLocal(out []byte) []byte {
 	out = codec.AppendBytes(out, op.Service)
 	if op.Kind == Invoke {

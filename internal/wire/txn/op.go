@@ -55,6 +55,7 @@ const (
 	// Report is what the program behind a service says is wrong, or that nothing is: Service, Body.
 	Report
 	// Complete is a worker's end of a pending call from Peer: Service, Peer, Lane, Index, Accept, Body.
+	// With the Key of a fence, it counts only until that is withdrawn.
 	Complete
 	// Invoke runs a contract's handler of that name: Service, Key, Body.
 	Invoke
@@ -146,7 +147,11 @@ func (op *Op) Validate() error {
 		if err := op.checkMeant(); err != nil {
 			return err
 		}
-	case Cancel, Vote, Complete, Invoke:
+	case Complete:
+		if op.Key != "" && (!IsFenceKey(op.Key) || len(op.Key) > UnusedKeyBytes) {
+			return fmt.Errorf("a completion's unless is a fence's key, such as %s", FenceKey(1))
+		}
+	case Cancel, Vote, Invoke:
 	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear, Keep:
 		if err := op.checkWork(); err != nil {
 			return err
@@ -218,6 +223,8 @@ func (op *Op) append(out []byte) []byte {
 		out = append(append(out, sendInSeries), op.Series[:]...)
 	} else if op.isForCall() {
 		out = append(out, withdrawForCall)
+	} else if op.isFencedCompletion() {
+		out = codec.AppendBytes(append(out, completeUnless), op.Key)
 	} else {
 		out = append(out, byte(op.Kind))
 	}
@@ -266,6 +273,11 @@ func (op *Op) readAfter(first Kind, r *codec.Reader) {
 			}
 		}
 		if op.Long, op.Kind = true, Kind(r.Byte()); op.Kind != Send && op.Kind != sendInSeries {
+			r.Fail()
+		}
+	}
+	if op.Kind == completeUnless {
+		if op.Kind, op.Key = Complete, r.Text(); op.Key == "" {
 			r.Fail()
 		}
 	}

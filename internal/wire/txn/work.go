@@ -30,7 +30,7 @@ const (
 // Rules is the first version of the rules that has the operation, or zero if the last release runs none without it. A
 // Cosmos chain judges the transactions of an upgrade's block by the rules before.
 func (op *Op) Rules() uint32 {
-	if op.isForCall() {
+	if op.isForCall() || op.isFencedCompletion() {
 		return registry.GuardedRules
 	}
 	if op.Kind == Document && op.Action == Strayed {
