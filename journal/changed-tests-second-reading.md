@@ -46,3 +46,9 @@ Another model, which had written none of these, read the tests that changed afte
 | `open_test.go` in `documents` | Stricter. One test has a second case, and the old expected failure of the other is an assertion. |
 | `TestADirectoryThatHangsTakesABoundedNumberOfThreads` | As strict. Its 500 ms are now the store's own limit, and not the caller's. The bound on threads is the same. |
 | `--omit-documents` in `tops3/old-survivor-…` | A fair mend of a set-up, since the changelog has that step and the assertion is the same. The survivor's app is then told of no document. |
+| `TestACopyGoesOnAfterEveryNodeHasRestarted` | As strict. It now waits until the peers have trimmed their logs, which its case needs. |
+| `restartAfterAMove` in `directory` | As strict. Its old cases keep their 20 polls. |
+| The `-with-the-word` copies of two PostgreSQL scripts | Fair mends, which add the operator's step of [books that differ](books-that-differ.md). The originals are wrong as they stand, since new work now waits for that step. |
+| The storm's `Erase` that matches `ErrUnknown` | Sound. The manual says that such an erasure may yet take effect. |
+| The model's tests of overload in `submit` | Stricter. They have 0.7.0's timeouts and bounds again, and count the wait in line. |
+| Its story of a flood of notes | **Reversed,** with [the rule](short-queues.md). It asked that a flood with long timeouts should refuse nothing, which 0.7.0's bound on lateness rules out. |
