@@ -224,3 +224,17 @@ func TestD5TwoLiarsSplitNoDeal(t *testing.T) {
 	}
 	openbug.Shows(t, "Two ledgers that lie together can split a deal", wrong)
 }
+
+// The source gives its legs payloads about different shipments, and their contracts read no terms.
+func TestD7LegsThatCheckNoTermsCommitToOneThing(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	f.source.Do(f.deal("tea", "coal"))
+	f.rounds(8, f.all...)
+	var wrong error
+	first, _ := f.legs[0].View().QueryContract("app", nil)
+	second, _ := f.legs[1].View().QueryContract("app", nil)
+	if strings.Contains(string(first), "commit:tea") && strings.Contains(string(second), "commit:coal") {
+		wrong = errors.New("one leg has committed to tea, and the other to coal")
+	}
+	openbug.Shows(t, "A lying source can have a deal's legs commit to different things", wrong)
+}

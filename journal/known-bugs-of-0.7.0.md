@@ -5,7 +5,7 @@ Models that wrote none of the code listed the faults that `d3d813ff` admits, and
 - **Narrowed** means that a part is fixed, or that it now takes more. The rest is said after it.
 - **Proof** is an argument in the journal that no fix exists. **Attempt** is a fix that was built and not kept.
 - **Untried** means that no fix was built since 0.7.0, though some were weighed on paper.
-- What stays open is a known issue with a test that is expected to fail, unless its line says **no test**.
+- What stays open is a known issue with a test that is expected to fail, unless its line says **no test**. Such a one is a known issue in plain type, or a part of one whose test shows another part.
 
 | | Bug | State | Record |
 |---|---|---|---|
@@ -13,30 +13,30 @@ Models that wrote none of the code listed the faults that `d3d813ff` admits, and
 | L2 | A ledger that is put back with its memory outruns its witness | Narrowed to ledgers with no bucket, with a proof | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
 | L3 | A ledger runs after it was settled with | Narrowed, as L1 | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
 | L4 | The bucket goes back with the disks | Narrowed. Rules 8 deny no call of a peer until that has answered. Rules 7 still can, and a restored peer on 0.7.0 may not tell. | [unheard-peers](unheard-peers.md) |
-| L5 | A ledger with no off-site blocks is put back from a backup | Narrowed, as L2. Only L2's case has a test. | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
+| L5 | A ledger with no off-site blocks is put back from a backup | Narrowed, as L2. The test has witnesses that went back too. | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
 | L6 | A node starts beside a bare mount point | Narrowed to a node that has never seen its archive | [Entry](bugs/bare-mount-point-spoils-the-archive.md#at-a-start) |
-| L7 | A lost or damaged document is vouched for | Narrowed to decay within ten minutes of a check. `ferry backup` still leaves the store out, with **no test**. | [Lost](bugs/call-is-saved-with-a-lost-document.md), [decayed](bugs/call-is-saved-with-a-decayed-document.md), [resent](bugs/resent-document-runs-on-a-damaged-copy.md) |
+| L7 | A lost or damaged document is vouched for | Narrowed to decay within ten minutes of a check. `ferry backup` still leaves the store out. | [Lost](bugs/call-is-saved-with-a-lost-document.md), [decayed](bugs/call-is-saved-with-a-decayed-document.md), [resent](bugs/resent-document-runs-on-a-damaged-copy.md) |
 | L8 | A restored database's books differ from its ledger | Narrowed. No outcome is overtaken, and new work waits for the books. The app's own writers have a proof. | [books-that-differ](books-that-differ.md), [the writers](limits-of-a-replay.md#the-apps-own-writers) |
 | L9 | Money is spent again after `ferry.pass_over` | Fixed | [Entry](bugs/passed-over-payment-is-spent-again.md) |
 | L10 | A webhook's offers come out of order | Fixed for a paused or killed copy. A lost pass is fixed under rules 8 only. | [webhook-order](webhook-order.md) |
 | L11 | A wrong clock has a call reserved twice | Fixed | [Entry](bugs/wrong-clock-reserves-a-call-twice.md) |
 | L12 | Wrong settlements split a deal | Fixed under rules 8 only | [two-lost-legs](two-lost-legs.md) |
-| L13 | Liars in a deal | Open. Legs that check no terms have a proof, and **no test**. For two liars a fix was modelled, and is untried. | [liars-in-a-deal](liars-in-a-deal.md) |
+| L13 | Liars in a deal | Open. Legs that check no terms have a proof. For two liars a fix was modelled, and is untried. | [liars-in-a-deal](liars-in-a-deal.md) |
 | L14 | A lone adapter is believed | Narrowed to loopback, and to the admin's commands | [Entry](bugs/lone-adapter-off-loopback.md) |
 | L15 | `vouch` is silent about the archive's later blocks | Fixed | [Entry](bugs/vouch-gives-up-what-the-bucket-has.md) |
-| L16 | A wrong flag loses calls | Narrowed, since no flag overrides what is in reach. The rest has a proof, and **no test**. | [operators-words](operators-words.md#a-wrong-flag) |
-| L17 | A reseat's order is crowded out | Narrowed to the loss of every restored machine, with **no test** | [Entry](bugs/order-reaches-too-few-nodes.md) |
-| L18 | A default ledger has one disk, and an archive can lose its versions | Narrowed, since that is the default only on loopback. The second part is untried. **No test** | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
+| L16 | A wrong flag loses calls | Narrowed, since no flag overrides what is in reach. The rest has a proof. The test is of `ferry proceed`. | [operators-words](operators-words.md#a-wrong-flag) |
+| L17 | A reseat's order is crowded out | Narrowed to the loss of every restored machine | [Entry](bugs/order-reaches-too-few-nodes.md) |
+| L18 | A default ledger has one disk, and an archive can lose its versions | Narrowed, since that is the default only on loopback. The second part is untried. The first has **no test**. | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
 | S1 | Approvals do not cover the record key | Fixed under rules 8 only | [Entry](bugs/record-key-needs-no-approvals.md) |
-| S2 | Retired keys mislead a reader that is cut off | Open, with a proof. **No test** | [holes-that-stay](holes-that-stay.md#retired-keys-mislead-a-reader-that-is-cut-off) |
+| S2 | Retired keys mislead a reader that is cut off | Open, with a proof. The test is of the reader, and not of `--signatures-only`. | [holes-that-stay](holes-that-stay.md#retired-keys-mislead-a-reader-that-is-cut-off) |
 | S3 | An erasure leaves bytes | Narrowed to a backup that has parts with no head and no record | [No head](bugs/erasure-misses-a-document-with-no-head.md), [a backup](bugs/backup-over-the-store-keeps-erased-documents.md), [the rest](bugs/erasure-misses-parts-with-no-record.md) |
 | S4 | A peer ignores the offer of room | Open, with a proof | [accounts-of-memory](accounts-of-memory.md#a-peer-that-ignores-the-offer-of-room) |
-| S5 | A copy of a signer's state signs twice | Open and untried. **No test** | [holes-that-stay](holes-that-stay.md#a-copy-of-a-signers-state) |
+| S5 | A copy of a signer's state signs twice | Open and untried | [holes-that-stay](holes-that-stay.md#a-copy-of-a-signers-state) |
 | S6 | Memory that no bound covers | Narrowed. A ledger's gateways and admin are still trusted, with **no test**. | [accounts-of-memory](accounts-of-memory.md) |
 | S7 | A relay brings back a key from rules 3 | Open, with a proof | [holes-that-stay](holes-that-stay.md#a-relay-brings-back-a-key-from-before-rules-4) |
 | S8 | Many faulty members keep large deliveries out | Fixed | [Entry](bugs/many-faulty-relays-keep-large-deliveries-out.md) |
 | S9 | An early record shows the archive | Fixed by `ferry admin upgrade` | [Entry](bugs/early-record-shows-the-archive.md) |
-| S10 | No revocation lists, and some files are not encrypted | Open and untried, since each is a feature. **No test** | [holes-that-stay](holes-that-stay.md#what-is-not-encrypted-or-checked) |
+| S10 | No revocation lists, and some files are not encrypted | Open and untried, since each is a feature. Kits, backups and a transfer's key have **no test**. | [holes-that-stay](holes-that-stay.md#what-is-not-encrypted-or-checked) |
 | H1 | One validator halts others that share its bucket | Open, with a proof | [shared-bucket](shared-bucket.md) |
 | H2 | A contract that is not deterministic halts its ledger | Narrowed to a proposer on 0.7.0, a liar, or a quorum's result by chance | [comparing-results](comparing-results.md) |
 | H3 | A hung handler holds up its service | Fixed under rules 8 only. Its ledger still stops for 10 s, with a proof. | [resting](resting.md#only-the-pair-under-rules-8) |

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/signer"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/signature"
 )
 
@@ -157,4 +158,24 @@ func TestATokenThatHangsEndsItsSigner(t *testing.T) {
 	if _, err := signature.By(context.Background(), key, nil); err == nil || !errors.Is(<-ended, ErrHung) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestACopyOfASignersStateSignsNothingThatContradictsIt(t *testing.T) {
+	token := fakeToken{key: identity.NewKey(), labels: new(sync.Map), step: func() {}}
+	sign := func(dir string, height uint64, message string) error {
+		s := &server{token: token, marks: must(OpenMarks(dir)), won: map[identity.PublicKey]bool{}}
+		place := &signature.Place{Series: "a", Height: height}
+		_, err := s.sign(signer.Message{Key: identity.Public(token.key), Place: place, Bytes: []byte(message)})
+		return errors.Join(err, s.marks.Close())
+	}
+	own, copied := t.TempDir(), t.TempDir()
+	must(0, errors.Join(sign(own, 1, "x"), os.CopyFS(copied, os.DirFS(own)), sign(own, 2, "x")))
+	if err := sign(own, 2, "y"); !errors.Is(err, signature.ErrContradicts) {
+		t.Fatalf("the signer itself gave %v", err)
+	}
+	var wrong error
+	if sign(copied, 2, "y") == nil {
+		wrong = errors.New("the key has signed two messages in one place")
+	}
+	openbug.Shows(t, "A copy of a signer's state can sign twice", wrong)
 }

@@ -1,10 +1,16 @@
 package login_test
 
 import (
+	"crypto"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
+	"math/big"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"strings"
@@ -15,6 +21,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/testkit/logintest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -101,4 +108,31 @@ func TestCallsOutlastTheirCertificates(t *testing.T) {
 		},
 	})
 	callUntil(n, c, "bank/echo", func() bool { return handshakes.Load() > 2 })
+}
+
+func TestACertificateThatItsAuthorityHasRevokedIsRefused(t *testing.T) {
+	n, root := withAuthority(t)
+	branch := root.Issue(x509.Certificate{
+		Subject: pkix.Name{CommonName: "branch"}, IsCA: true, BasicConstraintsValid: true,
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	})
+	template := named("pay.example.com")
+	template.SerialNumber = big.NewInt(7)
+	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: time.Now().Add(time.Hour),
+		RevokedCertificateEntries: []x509.RevocationListEntry{
+			{SerialNumber: template.SerialNumber, RevocationTime: time.Now()},
+		},
+	}, branch.Leaf, branch.PrivateKey.(crypto.Signer))
+	n.Must(err)
+	lists := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(list) }))
+	defer lists.Close()
+	template.CRLDistributionPoints = []string{lists.URL}
+	_, err = infoAs(n, branch.Issue(named("pay.example.com")), "")
+	n.Must(err)
+	var wrong error
+	if _, err := infoAs(n, branch.Issue(template), ""); err == nil {
+		wrong = errors.New("it is taken, though the list that it names has it")
+	}
+	openbug.Shows(t, "Gateways read no revocation lists", wrong)
 }

@@ -8,6 +8,7 @@ import (
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -89,4 +90,25 @@ func TestALenderLeavesOnlySoManyBundlesAndNoNote(t *testing.T) {
 	if kept != mostBundles {
 		t.Errorf("it keeps %d bundles", kept)
 	}
+}
+
+// The one node that had the order from its author has left, and each new disk copies from the last and from a liar.
+func TestAnOrderThatOneNodeHadOutlastsALiarsRumours(t *testing.T) {
+	book := newDisk(t)
+	must(t, book.keepDismissal("port", identity.PublicKey{1}, []byte("order")))
+	wantOrder(t, newDisk(t, book))
+	// From the second copy on, the liar's vouched bundle has the first turn, so the order's place doubles with each.
+	var wrong error
+	for round := byte(0); round < 16 && wrong == nil; round++ {
+		liar := newDisk(t)
+		for author := range byte(mostAttestations) {
+			must(t, liar.keepDismissal("port", identity.PublicKey{author}, []byte{round, author}))
+		}
+		book = newDisk(t, liar, book)
+		shown, _ := book.ordersOf("port", book.listNames("port"))
+		if !slices.ContainsFunc(shown, func(item []byte) bool { return string(item) == "order" }) {
+			wrong = fmt.Errorf("it is gone after %d copies", round+1)
+		}
+	}
+	openbug.Shows(t, "A liar can crowd out a reseat's order at nodes that missed it", wrong)
 }

@@ -14,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -333,4 +334,14 @@ func TestAReaderGoesBackOnlyToASetThatIsInOffice(t *testing.T) {
 	_ = expect(t, c, nil, former.nodes(0))
 	_ = expect(t, c, seated[0], seated.nodes(0))
 	_ = expect(t, other, former[0], former.nodes(0, 1, 2))
+}
+
+func TestRetiredKeysMisleadNoReaderThatIsCutOff(t *testing.T) {
+	s := successionOf(4, 4)
+	_ = expect(t, readerOf(s.origin(t)), s[1], s.nodes(0, 1, 2))
+	var wrong error
+	if _, err := readerOf(s.origin(t)).Confirm(t.Context(), s[:1].nodes(0, 1, 2)); err == nil {
+		wrong = errors.New("it takes the retired set to be in office")
+	}
+	openbug.Shows(t, "Retired keys can mislead a reader that is cut off", wrong)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/live"
 )
 
@@ -198,4 +200,19 @@ func TestP7AStrangerIsToldNothing(t *testing.T) {
 			t.Errorf("a caller that is allowed: %v got %v and %v", allowed, spans, proofs)
 		}
 	}
+}
+
+func TestBlocksThatHaveLeftEveryDiskSurviveAFaultyNodeAndTheLossOfTheirVersions(t *testing.T) {
+	t.Parallel()
+	g, _ := newVersionedGroup(t)
+	n := g.startAndForget(1)[0]
+	n.checkReads(t)
+	n.stop()
+	overwrite(t, objects(g.bucketDir, 0, "*"))
+	must(t, os.RemoveAll(filepath.Join(g.bucketDir, ".versions")))
+	_, wrong := g.start(0, n.disk).Block(t.Context(), 1)
+	if wrong != nil && !errors.Is(wrong, ErrLost) && !errors.Is(wrong, ErrDamaged) {
+		t.Fatal(wrong)
+	}
+	openbug.Shows(t, "One faulty node can destroy old blocks once their archive has lost its versions", wrong)
 }

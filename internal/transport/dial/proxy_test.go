@@ -3,6 +3,7 @@ package dial
 import (
 	"bufio"
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // proxyThatSays sets a proxy which gives one answer, and returns the request that it gets.
@@ -111,4 +114,18 @@ func TestAWrongSettingIsNamedAndNothingIsDialledPastIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAProxysPasswordCannotBeReadOnItsWay(t *testing.T) {
+	asked := proxyThatSays(t, "me:secret@", "HTTP/1.1 200 OK\r\n\r\n")
+	conn, err := new(Dialer).DialContext(t.Context(), "tcp", "node.invalid:7000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	var wrong error
+	if (<-asked).Header.Get("Proxy-Authorization") == "Basic "+base64.StdEncoding.EncodeToString([]byte("me:secret")) {
+		wrong = errors.New("it came with no TLS")
+	}
+	openbug.Shows(t, "A proxy's password goes in the clear", wrong)
 }
