@@ -26,7 +26,7 @@ Models that wrote none of the code listed the faults that `d3d813ff` admits, and
 | L15 | `vouch` is silent about the archive's later blocks | Fixed | [Entry](bugs/vouch-gives-up-what-the-bucket-has.md) |
 | L16 | A wrong flag loses calls | Narrowed, since no flag overrides what is in reach. The rest has a proof. The test is of `ferry proceed`. | [operators-words](operators-words.md#a-wrong-flag) |
 | L17 | A reseat's order is crowded out | Narrowed to the loss of every restored machine | [Entry](bugs/order-reaches-too-few-nodes.md) |
-| L18 | A default ledger has one disk, and an archive can lose its versions | Narrowed, since that is the default only on loopback. The second part is untried. The first has **no test**. | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
+| L18 | A default ledger has one disk, and an archive can lose its versions | Narrowed, since that is the default only on loopback. The second part is untried. | [bound-fence](bound-fence.md#what-is-left-of-the-older-issues) |
 | S1 | Approvals do not cover the record key | Fixed under rules 8 only | [Entry](bugs/record-key-needs-no-approvals.md) |
 | S2 | Retired keys mislead a reader that is cut off | Open, with a proof. The test is of the reader, and not of `--signatures-only`. | [holes-that-stay](holes-that-stay.md#retired-keys-mislead-a-reader-that-is-cut-off) |
 | S3 | An erasure leaves bytes | Narrowed to a backup that has parts with no head and no record | [No head](bugs/erasure-misses-a-document-with-no-head.md), [a backup](bugs/backup-over-the-store-keeps-erased-documents.md), [the rest](bugs/erasure-misses-parts-with-no-record.md) |
@@ -84,7 +84,7 @@ Models that wrote none of the code listed the faults that `d3d813ff` admits, and
 | P11 | A node that missed an order keeps a quarantine | Fixed | [Entry](bugs/node-that-missed-a-skip-rests-for-ever.md) |
 | P12 | A wrong store of documents shows late | Fixed | [Entry](bugs/bare-mount-point-swallows-documents.md) |
 | P13 | Other targets are missed | Narrowed. Restores are faster, and the other targets are still missed. **No test** | [quick-restores](quick-restores.md), [flat-profile](flat-profile.md) |
-| P14 | Four nuisances of `doctor`, `--attach` and `restore` | Open and untried. **No test** | [new-operator](new-operator.md), [gray-shares](gray-shares.md) |
+| P14 | Four nuisances of `doctor`, `--attach` and `restore` | Open and untried. That of hung signers has **no test**. | [new-operator](new-operator.md), [gray-shares](gray-shares.md) |
 | P15 | A distant member delays a first call | Open and untried | [Entry](bugs/slow-member-delays-sound-pairs.md) |
 | P16 | An open snapshot slows the connector | Open, with an attempt | [connectors](connectors.md#an-open-snapshot) |
 | P17 | Standbys repeat large deliveries | Open, with earlier attempts | [slow-links](slow-links.md) |

@@ -3,13 +3,16 @@ package disks_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestDoctorAndTheMetricsNameAFullDiskBeforeAFillingOne(t *testing.T) {
@@ -48,4 +51,32 @@ func TestDoctorAndTheMetricsNameAFullDiskBeforeAFillingOne(t *testing.T) {
 	n.Must(os.Remove(filling))
 	n.Must(os.Remove(full))
 	diagnoses("")
+}
+
+func TestDoctorDoesNotCallANodeDownWhoseDiskHangs(t *testing.T) {
+	const stuck = "port.node2"
+	n := start(t)
+	n.Until("all four sign", func() bool { return signing(t, n, 0) == 4 })
+	marker := filepath.Join(n.Layout.NodeData(stuck), "ledger", hangMarker)
+	n.Must(os.WriteFile(marker, nil, 0o600))
+	defer func() { n.Must(os.Remove(marker)) }()
+	n.Until("it closes its port", func() bool {
+		conn, err := net.Dial("tcp", n.Network.Ledger("port").Nodes[2].Address)
+		return err != nil || conn.Close() != nil
+	})
+	in, err := inspect.Open(n.Network, n.Layout)
+	n.Must(err)
+	defer in.Close()
+	var about []inspect.Finding
+	n.Until("doctor names the node", func() bool {
+		diagnosis, _, err := in.Diagnose(n.Ctx)
+		n.Must(err)
+		about = slices.DeleteFunc(diagnosis.Findings, func(f inspect.Finding) bool { return f.Subject != stuck })
+		return len(about) > 0
+	})
+	var wrong error
+	if slices.ContainsFunc(about, func(f inspect.Finding) bool { return f.Kind == inspect.ProcessDown }) {
+		wrong = fmt.Errorf("it finds %+v", about)
+	}
+	openbug.Shows(t, "`ferry doctor` can name the wrong cause", wrong)
 }

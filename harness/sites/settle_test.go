@@ -2,6 +2,7 @@ package sites_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -236,4 +238,26 @@ func TestLargeResultsBehindAPendingCallStopNoDraft(t *testing.T) {
 	n.OK("call", "bank/echo", "port/papers")
 	n.OK("admin", "peer", "suspend", "bank", "port")
 	n.Expect("admin settlement draft bank port "+filepath.Join(t.TempDir(), "draft.json"), 0, "1 open call")
+}
+
+func TestARestoreOfALedgerThatWasSettledWithAdvisesNoOtherFlag(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.Succeeds("call bank/echo port/echo x", "executed")
+	w.destroy(false)
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.OK("admin", "settlement", "sign", "port", file)
+	w.OK("admin", "settlement", "apply", "bank", file)
+	_, said, code := w.Try("restore", "port")
+	if code != 1 {
+		t.Fatalf("exit code %d:\n%s", code, said)
+	}
+	var wrong error
+	advisesAnother := strings.Contains(said, "--without") || strings.Contains(said, "--accept-loss")
+	if advisesAnother && !strings.Contains(said, "--despite-settlement") {
+		wrong = errors.New(said)
+	}
+	openbug.Shows(t, "A restore of a ledger that has been settled with first gives the wrong advice", wrong)
 }

@@ -60,3 +60,17 @@ func TestALedgerThatIsPutBackWithItsWitnessLosesNoCall(t *testing.T) {
 	openbug.Shows(t, "A ledger with no off-site blocks forgets calls if it is put back and no witness is left",
 		deniesTheCall(o))
 }
+
+func TestADefaultLedgerComesBackFromTheLossOfADisk(t *testing.T) {
+	o := testnet.Running(t)
+	defer o.LogOnFailure()
+	o.Expect("call port/echo customs/echo pay", 0, "executed")
+	nodes := nodesOf(o, "port")
+	o.Stop(nodes...)
+	o.Must(os.RemoveAll(o.Layout.NodeData(nodes[0])))
+	var wrong error
+	if _, said, code := o.Try("restore", "port"); code != 0 && len(nodes) == 1 {
+		wrong = errors.New("it has no other node, and a restore says: " + said)
+	}
+	openbug.Shows(t, "A simulated ledger is gone with its one disk", wrong)
+}
