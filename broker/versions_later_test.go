@@ -7,6 +7,7 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -20,4 +21,15 @@ func TestR17ABatchThatNeedsLaterRulesIsNeitherAdmittedNorRun(t *testing.T) {
 	f.unchanged(f.b, raw, txn.ErrLaterRules)
 	f.upgrade(f.b)
 	f.equal(f.pool().Admit(raw).Admission, mempool.Accepted)
+}
+
+// A Cosmos chain judges the transactions of its lift's block by rules 6, and an admin asks what a change needs.
+func TestR17WhatCameWithRules7StillNeedsThem(t *testing.T) {
+	f := &fixture{T: t}
+	for _, op := range []txn.Op{attaching("k", "b/echo", bill), dealOn("S", "termed", "a/termed", "b/termed")} {
+		tx := txn.Tx{Batch: &txn.Batch{Ops: []txn.Op{op}}}
+		f.equal(tx.CheckRules(6), txn.ErrLaterRules)
+		f.equal(tx.CheckRules(7), nil)
+	}
+	f.equal(moduleChange(registry.ModuleChange{Stage: &registry.Module{Bytes: 1}}).Rules(), uint32(7))
 }

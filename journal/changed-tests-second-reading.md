@@ -52,3 +52,22 @@ Another model, which had written none of these, read the tests that changed afte
 | The storm's `Erase` that matches `ErrUnknown` | Sound. The manual says that such an erasure may yet take effect. |
 | The model's tests of overload in `submit` | Stricter. They have 0.7.0's timeouts and bounds again, and count the wait in line. |
 | Its story of a flood of notes | **Reversed,** with [the rule](short-queues.md). It asked that a flood with long timeouts should refuse nothing, which 0.7.0's bound on lateness rules out. |
+
+## The retiring of rules 6, and some helpers
+
+A third model, which had written none of these, compared them with their form at 2bbc5459. Four were also run with their guard taken out, and each then failed.
+
+| Test | Verdict |
+|---|---|
+| `TestR29ALateWordSplitsNoDealThatHasLostTwoLegs` | As strict. Its control needed a leg under rules 6, which this program cannot run. Run with legs that never waver, it splits its deal. |
+| `TestD7ALyingSourceGetsNoTermsPastALedgerUnderRules6` | Rightly replaced, and run. One leg only believes that the other is under rules 6, and must still abort. The older leg's own refusal is 0.7.0's code. |
+| `TestR26TermsWaitUntilEveryLedgerHasUpgraded`, `TestA2ALedgerUnderOlderRulesIsSentNoDocument` | Their checks of a peer are as strict, and were run. **Each had lost its check that rules 6 refuse the operation.** A Cosmos chain still asks that in the block of its lift, so `TestR17WhatCameWithRules7StillNeedsThem` restores it. |
+| `TestM1OtherEnginesRefuseModules` | **It had lost its check that a module needs rules 7,** which an admin still asks. The same test restores it. |
+| `versions_later_test.go`, and `later_rules_test.go` of Cosmos | As strict. They have the same assertions, about a form of rules 8 under rules 7. |
+| `TestD7AHandlerGivesTermsOnlyToADeal`, the tests of early offers and of votes with terms or documents, and the golden stories | Rightly cut. Their cases under rules 6 went with the code that they tested. |
+| `TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat` | Rightly replaced. Its refusal is the same, from this release's admin and 0.7.0's nodes. This release's nodes are tested by `TestR17NoNodeLiftsItsLedgerToAFenceThatItsStoreCannotKeep`. |
+| `leaveOlderRules` | Stricter. It starts from the last release, and lifts one more ledger. |
+| `release_test.go` in `documents` | As strict. One test became two with every assertion, and the older ledger now makes a call too. |
+| `TestANodeThatStartsBesideABareMountPointLeavesNoCopyThere`, `unmounted` | Stricter. The expected failure is an assertion for a node that has its note. A new node keeps it, under another name. |
+| `copiedOver`, `loseAPayment`, `leaveOneCopy`, `startBehind` | As strict. The first three were only split, and the last has one more service, which its old tests do not call. |
+| `TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22` | As strict. Its set-up has moved to a helper, with the same times. |

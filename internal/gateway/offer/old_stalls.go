@@ -12,11 +12,9 @@ import (
 
 func (srv *Server) timesCalls() bool { return srv.gateway.Rules() >= registry.GuardedRules }
 
-func (s *stream) givesBack() bool { return !s.timesCalls() }
-
 // replacing gives back the calls of a lone copy's last stream.
 func (s *stream) replacing() []txn.Op {
-	if s.replaces == 0 || s.replaced || s.crew != nil || !s.givesBack() {
+	if s.replaces == 0 || s.replaced || s.crew != nil || s.timesCalls() {
 		return nil
 	}
 	s.replaced = true
@@ -26,7 +24,7 @@ func (s *stream) replacing() []txn.Op {
 // withdrawal gives back the calls that were handed over to a shift whose bid has failed.
 func (s *stream) withdrawal(name uint32) []txn.Op {
 	for _, o := range s.pairs {
-		if h := o.current; h != nil && txn.NameOf(h.told[0]) == name && s.speaks() && s.givesBack() {
+		if h := o.current; h != nil && txn.NameOf(h.told[0]) == name && s.speaks() && !s.timesCalls() {
 			return []txn.Op{s.crewOp(txn.Leave, name)}
 		}
 	}
@@ -36,7 +34,7 @@ func (s *stream) withdrawal(name uint32) []txn.Op {
 // givingBack is for a lone copy whose stream ends. These limits might end before the next copy has come.
 func (s *stream) givingBack() (ops []txn.Op) {
 	for _, h := range s.desk.inHand() {
-		if h.told == s.news(h) && s.counts(h) && s.desk.held(h, time.Now()) >= s.stallLimit/2 && s.givesBack() {
+		if h.told == s.news(h) && s.counts(h) && s.desk.held(h, time.Now()) >= s.stallLimit/2 && !s.timesCalls() {
 			ops = append(ops, s.renewal(h.pair, h.open[0]))
 		}
 	}
