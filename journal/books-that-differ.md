@@ -46,7 +46,7 @@ The later outcomes cannot wait in the inbox, since the replay would then never r
 
 No code can make a row whose key is the random default, so no outcome waits for one. That keeps the ledger's order in the commonest replay, after a failover that has lost a few of the app's own transactions.
 The cost in the other cases is that a deferred outcome's trigger runs out of the ledger's order. A later event that needs its money then stops the replay until the lost row is entered.
-A tester, a model, showed that for a row that had been rolled back, which otherwise holds nothing up. It stays. Nothing tells such a row from one that an undecided call's `reserve` will make again, and the other choice writes outcomes out of turn.
+A tester, a model, showed that for a row that had been rolled back, which otherwise holds nothing up. It stays. Nothing tells such a row from one that an undecided call's `reserve` will make again, and the other choice writes outcomes out of turn. `TestALostRowThatWasRolledBackHoldsUpNoReplay` shows it.
 
 ## What no connector can mend
 
@@ -70,3 +70,19 @@ The attempt in `experiments/guarded-books/` refuses such writes by a trigger on 
 
 So it breaks set-ups that are right, and still misses some restores. It was not kept.
 What the database can know is used where Ferry has a hold: no row or completion leaves before the check, in a replay, or while the books differ. The known issue is left for money that leaves by other means.
+
+## The tests that changed
+
+A second reader, a model that wrote none of this, judged each change to an existing test.
+
+| Test | Verdict |
+|---|---|
+| `TestAReplaySetsARunOfStraysAsideAtOnce` | Eased. Its strays got random keys, which left the app's keys untested. `TestAReplaySetsARunOfStraysWithTheAppsKeysAsideAtOnce` has the old workload again. |
+| `TestANewCallCannotSpendWhatACallThatNoCodeMakesAgainHasTaken` | It gained the app's keys, but no longer asked for exactly one problem. That check is back. |
+| `TestANewCallCannotSpendWhatACallUnderTheAppsKeyHasTaken` | Rightly replaced by that test's new cases. It showed a bug that is gone. |
+| `TestARowThatReserveMakesAgainHasItsOutcomeInTurn`, `TestANewCallCannotSpendWhatATriggerOnAnUnsavedRowHasPaidUnderRules7` | Stricter. They were expected to fail, and now assert what is right. |
+| `TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeWaitsForTheOperator` | Rightly replaced by two. One asks for the outcomes in turn, and the other keeps every old check, for a stray that is already passed. |
+| `TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder` | Rightly moved to random keys. With the app's keys the outcomes now wait, and `TestOutcomesWaitForAnEarlierLostRowUntilItIsEnteredOrGivenUp` asks for their order. |
+| `TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone` | Stricter. The new row must wait for the operator, and the end is the same. |
+| `TestAReserveThatRunsAgainBooksWhatItsCallerWasTold` | As strict. Only its known issue has another title. |
+| The storm, and the tests of setbacks and webhooks | As strict. They pause through another package. |

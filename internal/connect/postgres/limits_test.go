@@ -32,6 +32,32 @@ func TestAPairThatFailsInAReplayHoldsUpNoOther(t *testing.T) {
 		b.differs(accounts, "ann 1000 0, bob 1001 0"))
 }
 
+// The lost row's call has expired. A commit then collects 100 cents over that pair, which a later call takes.
+func TestALostRowThatWasRolledBackHoldsUpNoReplay(t *testing.T) {
+	b := south(t)
+	b.prefix("commit", "IF amount = 5 THEN PERFORM bank.pay('bob', 'north/echo', '', -100); END IF;")
+	b.connect()
+	backup := b.server.Backup()
+	b.Stop("relay-0")
+	b.exec("INSERT INTO ferry.calls (key, destination, timeout) VALUES ('invoice', 'north/echo', '1 millisecond')")
+	b.becomes("SELECT index FROM ferry.calls", "1")
+	b.Start("relay-0")
+	b.becomes("SELECT outcome FROM ferry.calls", "rolled_back")
+	b.send(payment(0, "ann", 5))("executed")
+	b.becomes(accounts, "ann 1005 0, bob 1100 0")
+	b.send(payment(0, "bob", -1100))("executed")
+	b.fallBack(backup)
+	b.connect()
+	const booked = "ann 1005 0, bob 0 0"
+	b.Until("the replay ends, or stops", func() bool {
+		return b.show(accounts) == booked || b.show("SELECT 1 FROM ferry.problems WHERE kind = 'applying'") != ""
+	})
+	stopped := b.differs(accounts, booked)
+	b.exec("DELETE FROM ferry.strays")
+	b.becomes(accounts, booked)
+	openbug.Shows(t, "After a restore, a lost row that was rolled back can stop the replay", stopped)
+}
+
 func TestAReserveThatRunsAgainBooksWhatItsCallerWasTold(t *testing.T) {
 	b := south(t)
 	b.exec("CREATE TABLE tickets (ticket text)")
