@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/engine/hindsight"
@@ -336,12 +337,13 @@ func TestARestoreOfALedgerInDoubtStillWaitsForItsWitness(t *testing.T) {
 	}
 }
 
-// B1: no relay has carried the call, so bank has it only as port's keeper, in a block of validators that have left.
-func TestAKeepersProofOutlastsARotationAndARestartInDoubt(t *testing.T) {
+// outrunAKeptCall leaves port in doubt of bank, which is stopped, and has a lost call only as port's keeper.
+func outrunAKeptCall(t *testing.T) *world {
 	w, lostHeight := loseBlocksOf(t, func(w *world) {
 		w.Stop("relay-0")
 		w.Succeeds("call port/echo bank/echo --key payment --detach", "index 2")
-		saved := w.height()
+		saved := w.height() // That may be an empty block, which no keeper is told of.
+		w.Succeeds("call port/echo bank/echo --key later --detach", "index 3")
 		w.Until("bank keeps that block", func() bool {
 			lists := objects(w.Layout.NodeData("bank.node0"), "handovers/port/*")
 			return slices.ContainsFunc(lists, func(list string) bool {
@@ -358,7 +360,20 @@ func TestAKeepersProofOutlastsARotationAndARestartInDoubt(t *testing.T) {
 		w.Try("call", "port/echo", "mint/echo", "--detach", "--wait", "1s")
 		return w.height() > lostHeight+4
 	})
-	w.Succeeds("admin rotate port")
+	return w
+}
+
+// B1: no relay has carried the call, so bank has it only as port's keeper, in a block of validators that have left.
+func TestAKeepersProofOutlastsARotationAndARestartInDoubt(t *testing.T) { rotateInDoubt(t, 1) }
+
+// B1
+func TestAKeepersProofOutlastsAnyNumberOfRotationsInDoubt(t *testing.T) { rotateInDoubt(t, 10) }
+
+func rotateInDoubt(t *testing.T, rotations int) {
+	w := outrunAKeptCall(t)
+	for range rotations {
+		w.Succeeds("admin rotate port")
+	}
 	w.kill(w.portProcesses())
 	for _, node := range portNodes {
 		w.Must(os.Truncate(w.Layout.Log(node), 0))
@@ -372,6 +387,35 @@ func TestAKeepersProofOutlastsARotationAndARestartInDoubt(t *testing.T) {
 	if w.hasLogged("every peer has now", portNodes...) {
 		t.Error("a node has dropped its doubt")
 	}
+	w.kill(w.portProcesses())
+}
+
+// B1: the restored nodes doubt nobody yet while they wait for bank.
+func TestAStartThatWaitsForItsKeeperLeavesItsProofAlone(t *testing.T) {
+	w := outrunAKeptCall(t)
+	w.Succeeds("admin rotate port")
+	w.cutPower()
+	for _, node := range portNodes {
+		w.Must(errors.Join(os.RemoveAll(w.Layout.NodeData(node)), os.Truncate(w.Layout.Log(node), 0),
+			os.Remove(filepath.Join(w.Layout.NodeState(node), hindsight.File))))
+	}
+	w.Start("bank.node0")
+	w.Eventually("restore port --old-validators-gone", "Restored port")
+	w.startPort()
+	const serving = "caught up, and answering"
+	w.Until("port names bank, or serves", func() bool {
+		said, _, _ := w.Try("doctor")
+		return strings.Contains(said, "bank.node0: it holds an attestation of another block") ||
+			w.hasLogged(serving, portNodes...)
+	})
+	// No event marks a telling that is left out. One would come within 2 s, and the next question within 5 s.
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if w.hasLogged(serving, portNodes...) {
+			t.Fatal("a node has gone on")
+		}
+	}
+	w.Eventually("proceed port --without bank", "port")
+	w.Succeeds("call port/echo mint/echo --detach --key afterwards")
 	w.kill(w.portProcesses())
 }
 

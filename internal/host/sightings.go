@@ -83,6 +83,9 @@ func isOwn(r *registry.Registry, key registry.Key) bool {
 // SetBehind says whether the node knows of blocks that its state lacks, for peers that ask what it has taken.
 func (h *Host) SetBehind(is bool) { h.sightings.SetBehind(is) }
 
+// SetStarting says whether the node may yet come to doubt a peer, whose proof of a lost block it must not replace.
+func (h *Host) SetStarting(is bool) { h.sightings.SetStarting(is) }
+
 // readStored reads the last final state, whether or not the node serves it. It fails if there is none.
 func (h *Host) readStored(read func(*broker.View)) (err error) {
 	defer h.catchUnreadable(&err)

@@ -373,6 +373,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [junk-proposals-slow-the-ledger](junk-proposals-slow-the-ledger.md): A proposer's junk slowed its ledger for good.
 - [just-copied-block-passes-for-a-rival](just-copied-block-passes-for-a-rival.md): A node took an old block that it had just copied for a second history.
 - [keepers-proof-is-passed-over](keepers-proof-is-passed-over.md): A ledger in doubt passed over its keeper's proof, or replaced it.
+- [start-replaces-the-keepers-proof](start-replaces-the-keepers-proof.md): A waiting start replaced its keeper's proof, and nine rotations hid it.
 - [keeps-move-a-slow-call-until-it-stalls](keeps-move-a-slow-call-until-it-stalls.md): Kept lots passed a slow call from copy to copy until it stalled.
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.

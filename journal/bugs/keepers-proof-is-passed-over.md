@@ -8,6 +8,6 @@ A tester, a model, put a ledger back with its bucket after a call that no relay 
 
 To ask from where the doubt began would be one request. But a node that is new, or has booted without its note, does not know that height.
 
-**Cost.** At a cold start each question takes one more request on its link, and one for each of up to eight rotations. It was not measured at full size. A block from before nine sets of validators is still not seen.
+**Cost.** At a cold start each question takes one more request on its link, and one for each of up to eight rotations. It was not measured at full size. That left [two more ways](start-replaces-the-keepers-proof.md).
 
 **Tests.** `TestAKeepersProofOutlastsARotationAndARestartInDoubt` and `TestAnUnheardKeeperKeepsItsListUntilItIsHeard`.

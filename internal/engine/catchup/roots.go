@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -30,10 +31,8 @@ func (n *Node) successionBy(proved func(height uint64) (*ledgerv1.Block, error))
 // RootAt returns the validators in office at a block, up to the one after the store's last.
 func (n *Node) RootAt(height uint64) (route.TrustRoot, error) { return n.succession().RootAt(height) }
 
-// mostRetired is as many sets as a peer keeps an attestation of.
-const mostRetired = 8
-
-// RetiredAfter returns the last few sets of validators that have handed over after a block.
+// RetiredAfter returns the sets of validators that have handed over after a block, the last first. If it cannot read
+// one, it fails, and returns the others.
 func (n *Node) RetiredAfter(height uint64) (retired []route.TrustRoot, failure error) {
 	defer kv.Catch(&failure)
 	s := n.succession()
@@ -41,16 +40,15 @@ func (n *Node) RetiredAfter(height uint64) (retired []route.TrustRoot, failure e
 		return nil, nil
 	}
 	for _, rotation := range slices.Backward(s.Registry.Rotations) {
-		if rotation <= height || len(retired) == mostRetired {
+		if rotation <= height {
 			break
 		}
 		root, err := s.RootAt(rotation)
-		if err != nil {
-			return nil, err
+		if failure = cmp.Or(failure, err); err == nil {
+			retired = append(retired, root)
 		}
-		retired = append(retired, root)
 	}
-	return retired, nil
+	return retired, failure
 }
 
 // Unseated returns the validators that each committed reseating has replaced, by its height.

@@ -49,7 +49,7 @@ func (n *node) search() {
 
 // runSearch shows the peers what it finds.
 func (n *node) runSearch(ctx context.Context, tip hindsight.Tip) {
-	if tip.CheckFence != nil || n.disk.hindsight.IsInDoubt() {
+	if n.mayDoubt() || n.disk.hindsight.IsInDoubt() {
 		tip.CheckWitness = func(ctx context.Context, source string, untrusted [][]byte) error {
 			return n.checkWitness(ctx, tip, source, untrusted)
 		}
@@ -110,6 +110,7 @@ func (n *node) ownChain() hindsight.Chain {
 	return hindsight.Chain{
 		Tip: n.tip(), Began: n.began, Block: block, TimeMs: last.GetTimeUnixMs(), Unseated: n.unseated,
 		Generation: n.cfg.generation, RetiredAfter: n.catchup.RetiredAfter, Unattested: len(n.chain.unattested) > 0,
+		Partial: !n.whole,
 	}
 }
 

@@ -129,6 +129,7 @@ func (n *node) advance() error {
 	}
 	n.plan.show(n.chain.pacer, n.core.Plan(), n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
+	n.host.SetStarting(!n.hasBegun && !n.core.Answering())
 	for _, effect := range effects {
 		if err := n.perform(effect); err != nil {
 			return err

@@ -241,6 +241,7 @@ func (n *node) openHost() (err error) {
 	if err != nil {
 		return err
 	}
+	n.host.SetStarting(true)
 	n.host.SetServing(false)
 	n.forwarder.host, executor.parse = n.host, n.host.Parse
 	n.chain = &chain{

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -53,9 +54,13 @@ func (n *node) followDoubt() error {
 	return nil
 }
 
+// mayDoubt reports whether the ledger is one that goes on in doubt. A node knows that from its state, but stands alone
+// only once its last block is attested, which after a restore or a power cut may follow its search.
+func (n *node) mayDoubt() bool { return n.standsAlone() || n.chain.fence >= offsite.InBucket }
+
 func (n *node) anyDoubts() bool {
 	for place := range n.peers {
-		if report, connected := n.core.Heard(place); connected && report.InDoubt && n.standsAlone() {
+		if report, connected := n.core.Heard(place); connected && report.InDoubt && n.mayDoubt() {
 			return true
 		}
 	}

@@ -59,10 +59,7 @@ func (s *Search) setDoubt(tip Tip, isInDoubt bool) error {
 	return s.memory.store(s.disk, s.dir)
 }
 
-// mostEarlier is as many sets of validators as CheckWitness goes by.
-const mostEarlier = 9
-
-// earlier lists the first blocks of the last sets of validators. The ledger may have gone past a lost block, which is
+// earlier lists the first block of each set of validators. The ledger may have gone past a lost block, which is
 // then the last that a keeper has of one of those. No note says where, if the node is new or has booted.
 func (s *Search) earlier(tip Tip) (heights []uint64) {
 	if tip.CheckWitness == nil || tip.Registry == nil || !tip.IsCold() && !tip.Running && !s.IsInDoubt() {
@@ -72,7 +69,7 @@ func (s *Search) earlier(tip Tip) (heights []uint64) {
 	for _, rotation := range tip.Registry.Rotations {
 		heights = append(heights, rotation+1)
 	}
-	return heights[max(0, len(heights)-mostEarlier):]
+	return heights
 }
 
 // soundUpTo is where a doubt seems to begin. A node that takes up its siblings' doubt, or their blocks, cannot tell.
@@ -116,6 +113,11 @@ func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source st
 	if !isInDoubt {
 		began = Tip{Height: tip.soundUpTo(), Root: tip.Root}
 	}
+	// A block that the node has yet to copy may be any. One that its own data has lost is taken for the one shown.
+	mayLack := began.Height
+	if own.Partial {
+		mayLack = 0
+	}
 	base := own.Generation.Height
 	retired, err := own.RetiredAfter(base)
 	if err != nil {
@@ -133,10 +135,10 @@ func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source st
 				block, err := own.Block(ctx, proof.Height)
 				isFirst = err == nil && proof.precedes(block)
 				isOwn := err == nil && event.CommitmentOf(block) == proof.commitment
-				if isOwn || proof.Height <= began.Height && !isFirst {
-					continue
-				} else if err != nil {
+				if err != nil && proof.Height > mayLack {
 					return fmt.Errorf("%w: %w", errUnread, err)
+				} else if isOwn || proof.Height <= began.Height && !isFirst {
+					continue
 				}
 			} else if isInOffice {
 				continue // The search finds a later block.
@@ -147,12 +149,14 @@ func (s *Search) CheckWitness(ctx context.Context, tip Tip, own Chain, source st
 			return anotherBlock(proof)
 		}
 	}
-	return s.checkBeforeBase(ctx, own, source, untrusted)
+	return s.checkBeforeBase(ctx, own, mayLack, source, untrusted)
 }
 
 // checkBeforeBase fails if a member shows a block whose place the generation's own has taken. A restore may have begun
 // it on data that had gone on in doubt. Only an operator can tell whether that block was given up, so no node stops.
-func (s *Search) checkBeforeBase(ctx context.Context, own Chain, source string, untrusted [][]byte) error {
+func (s *Search) checkBeforeBase(
+	ctx context.Context, own Chain, mayLack uint64, source string, untrusted [][]byte,
+) error {
 	if own.Generation.Height == 0 {
 		return nil
 	}
@@ -168,6 +172,8 @@ func (s *Search) checkBeforeBase(ctx context.Context, own Chain, source string, 
 				continue
 			} else if block, err := own.Block(ctx, proof.Height); err == nil && proof.precedes(block) {
 				return anotherBlock(proof)
+			} else if err != nil && proof.Height > mayLack {
+				return fmt.Errorf("%w: %w", errUnread, err)
 			}
 		}
 	}

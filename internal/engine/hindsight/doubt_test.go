@@ -1,13 +1,18 @@
 package hindsight
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -66,4 +71,40 @@ func TestAPeerThatGivesNoLinkVouchesForNoOtherSegmentB1(t *testing.T) {
 		wrong = errors.New("it counts as heard")
 	}
 	openbug.Shows(t, "Under rules 7, a snapshot that takes the bucket back too can deny a call", wrong)
+}
+
+// checkUnread has a keeper show block 5, which a node whose generation began at a base cannot read.
+func checkUnread(n *node, base, found uint64, isPartial bool) error {
+	search, err := Open(n.disk, "/", attest.NewVerifiers(), nil)
+	n.check(err)
+	own := Chain{
+		Tip: n.tip, Partial: isPartial, Generation: generation.Generation{Height: base},
+		Block:        func(context.Context, uint64) (*ledgerv1.Block, error) { return nil, errors.New("no block") },
+		RetiredAfter: func(uint64) ([]route.TrustRoot, error) { return nil, nil },
+	}
+	own.Found = found
+	return search.CheckWitness(n.t.Context(), own.Tip, own, "bank", [][]byte{n.block(5, ago(time.Minute))})
+}
+
+func TestABlockThatANodeHasYetToCopyKeepsItsWitnessUnheardB1(t *testing.T) {
+	onNode(t, func(n *node) {
+		for _, base := range []uint64{0, 7} {
+			if err := checkUnread(n, base, 0, false); !errors.Is(err, errUnread) {
+				n.t.Errorf("base %d, after a copy of the state: %v", base, err)
+			}
+			if err := checkUnread(n, base, 8, true); !errors.Is(err, errUnread) {
+				n.t.Errorf("base %d, after a restart amid the copy: %v", base, err)
+			}
+		}
+	})
+}
+
+func TestABlockThatALedgerCannotReadKeepsItsWitnessUnheardB1(t *testing.T) {
+	onNode(t, func(n *node) {
+		var wrong error
+		if checkUnread(n, 7, 8, false) == nil {
+			wrong = errors.New("it counts as heard")
+		}
+		openbug.Shows(n.t, "A snapshot with its bucket can deny a call if a later block is lost too", wrong)
+	})
 }

@@ -26,10 +26,12 @@ type Chain struct {
 	Block func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
 	// Unattested says that the node holds no attestation of its last block.
 	Unattested bool
+	// Partial says that the node may have yet to copy some earlier blocks.
+	Partial bool
 	// TimeMs is that of the last block. Unseated, if set, lists where the history ended before each reseating.
 	TimeMs   int64
 	Unseated func() []Tip
-	// RetiredAfter lists the last few sets of validators that have handed over after a block. CheckWitness needs it.
+	// RetiredAfter lists the sets of validators that have handed over after a block. CheckWitness needs it.
 	RetiredAfter func(height uint64) ([]route.TrustRoot, error)
 	// Generation is zero for a simulated ledger.
 	Generation generation.Generation

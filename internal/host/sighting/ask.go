@@ -36,7 +36,7 @@ var ErrLostSegment = errors.New("it has taken a segment that this ledger has los
 type Question struct {
 	Ledger       string
 	Height, Head uint64
-	// Earlier has heights from which a keeper's lists are read too. An answer has only the first handover of each.
+	// Earlier has rising heights from which a keeper's lists are read too. An answer has one handover of each.
 	Earlier []uint64
 	// CheckTaken, if set, judges the last segment that the other ledger has taken. Its link is zero if that is unknown.
 	CheckTaken func(route.Cursor) error
@@ -71,6 +71,8 @@ func Ask(ctx context.Context, node ledger.Node, key crypto.Signer, q Question) (
 		more, failure := client.Attestations(ctx, request)
 		if failure != nil {
 			return untrusted, failure
+		} else if slices.EqualFunc(more.GetAttestations(), seen.GetAttestations(), bytes.Equal) {
+			break // No list has a handover between the two heights. Most members have no list at all.
 		}
 		for _, shown := range Bounded(more.GetAttestations()) {
 			if !slices.ContainsFunc(untrusted, func(held []byte) bool { return bytes.Equal(held, shown) }) &&

@@ -111,6 +111,8 @@ type Book struct {
 	settlements sync.Map
 	// behind is set while the node knows that its state is not its ledger's last.
 	behind atomic.Bool
+	// starting is set until the node knows whom it doubts.
+	starting atomic.Bool
 
 	// keeping is held while a list of handovers is replaced.
 	keeping sync.Mutex
@@ -157,6 +159,17 @@ func Open(config Config, logger *slog.Logger) *Book {
 
 // SetBehind says whether the node knows of blocks that its state lacks. Its word then clears no peer.
 func (b *Book) SetBehind(is bool) { b.behind.Store(is) }
+
+// SetStarting says whether the node has yet to finish its start. Until then it tells no keeper anything.
+func (b *Book) SetStarting(is bool) {
+	if was := b.starting.Swap(is); was && !is {
+		b.own.mu.Lock()
+		defer b.own.mu.Unlock()
+		if b.own.latest != nil {
+			wake.Raise(b.own.untold)
+		}
+	}
+}
 
 // Note takes a delivery that a root has been found to attest. It keeps none of the delivery's memory.
 func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/route"
@@ -166,6 +167,36 @@ func TestAnUnheardKeeperKeepsItsListUntilItIsHeard(t *testing.T) {
 	isHeard.Store(true)
 	port.Published(numbered(10), nil)
 	port.await(1, "[10][10][9]")
+}
+
+func TestANodeTellsNoKeeperUntilItsStartIsOver(t *testing.T) {
+	port := among(t, "+")
+	port.SetStarting(true)
+	port.Published(numbered(9), nil)
+	<-port.own.untold
+	held := teller{Book: port.Book}
+	if held.begin(nil); len(held.keepers) > 0 {
+		t.Fatal("it would tell one")
+	}
+	port.start()
+	port.SetStarting(false)
+	port.await(1, "[9]")
+}
+
+func TestAQuestionShowsEveryHandoverOfAKeepersList(t *testing.T) {
+	port := among(t, "+")
+	var handovers []*sightingv1.Handover
+	q := Question{Ledger: "port", Height: 1000, Head: 5}
+	for first := uint64(1); first < 500; first += 10 {
+		if q.Earlier = append(q.Earlier, first); len(handovers) < 40 {
+			attestation := fmt.Append(nil, "block ", first+9)
+			handovers = append(handovers, &sightingv1.Handover{Height: first + 9, Attestation: attestation})
+		}
+	}
+	must(t, port.peers[0].keep("port", identity.Public(port.config.Key), listOf(handovers)))
+	if shown, err := Ask(t.Context(), port.keepers[0][0], port.config.Key, q); err != nil || len(shown) != 40 {
+		t.Errorf("it shows %s, with %v", shown, err)
+	}
 }
 
 func TestAKeeperHoldsTheHigherListBesideTheNewer(t *testing.T) {

@@ -177,8 +177,8 @@ func (t *teller) send(ctx context.Context, node ledger.Node, p *post) {
 
 // mayProveOld reports whether a node's list may be the only proof of a lost block, which a newer one would replace.
 func (t *teller) mayProveOld(node ledger.Node) bool {
-	if t.standsAlone() && t.behind.Load() {
-		return true // A node that is starting has yet to learn whom it doubts.
+	if t.starting.Load() || t.standsAlone() && t.behind.Load() {
+		return true // The node has yet to learn whom it doubts.
 	}
 	return t.config.IsUnheard != nil && t.config.LedgersOf != nil &&
 		slices.ContainsFunc(t.config.LedgersOf(node.Key), t.config.IsUnheard)
