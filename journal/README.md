@@ -265,6 +265,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [instant](instant.md): the target's 300 members on separate hosts.
 - [where-the-time-goes](where-the-time-goes.md): each phase of a call at full size, beside its limit, and what the machines did meanwhile.
 - [hub-at-full-size](hub-at-full-size.md): what a faster hub gains among 300 members, and why slow hosts are now last.
+- [last-figures](last-figures.md): 0.8.0 at 50,000 calls a second, in a partition and among 300 members, with every trial.
 - [signers](signers.md): keys in a PKCS#11 token, what a node does while its signer fails, and where the guard against signing twice lives.
 - [logins](logins.md): OIDC and certificates as registered tokens, and why an earlier gateway cannot know a limited one.
 - [documents-account](documents-account.md): one account of each document, from the peer's word to its erasure.
