@@ -28,6 +28,18 @@ No call expired. None stalled but the one that `hot-stall` plants. *Stolen* is t
 All six trials of `relay-loss` with workers were disturbed, and 0.7.0's the more. So neither its refusals nor its later median are shown to be the build's doing, though it also refused calls with 106 s stolen, where the new build refused none with 138.
 Speed and CPU are otherwise unchanged, and memory has grown by 4%. From 30 to 90 s, `a25fe3d8` heard 49,983 to 50,513 outcomes a second. With contracts a call's mean excess over its floor was 18 to 20 ms.
 
+The later `2b36e8e8`, which has [a change to admission](#a-payment-run), then ran each once on another such machine, with no other build beside it. No call expired, and only the planted one stalled with contracts.
+
+| Scenario and seed | Refused | Stalled | p50, p99.9, ms | Outcomes a second | CPU a call, µs | Stolen, s |
+|---|---|---|---|---|---|---|
+| `relay-loss`, 100571 | 0 | 0 | 4,193, 15,033 | 50,008 | 109 | 2 |
+| `hot-stall`, 100572 | 0 | 1 | 4,321, 15,085 | 50,053 | 137 | 422 |
+| `relay-loss` with workers, 100573 | **531,419** | 0 | 12,479, never | **44,475** | 410 | 753 |
+| `hot-stall` with workers, 100574 | **337,295** | 0 | 10,054, never | **45,645** | 359 | 686 |
+
+**With workers it missed,** on a machine that lost a sixth of its time. That is over twice what any trial above lost, and workers nearly fill these cores. The refusals were of slow workers and overloaded ledgers.
+These trials cannot say how many of them the change to admission added. In the last, the planted call did not stall. It may have been among the refused, which was not checked.
+
 ## One hub
 
 `full-hub` ran in the same turns, with seeds 100531 to 100533 and at most 3 s stolen. `d3d813ff` had `narrow-bucket.patch`. No call expired or stalled.
