@@ -37,7 +37,7 @@ type Invocation struct {
 
 // Timer is one that Context.After set.
 type Timer struct {
-	// Due is the time that was asked for. The block's is no earlier.
+	// Due is the time that was asked for, moved by any jump of the ledger's clock. The block's is no earlier.
 	Due time.Time
 	// Payload is a copy, valid until the handler returns.
 	Payload []byte

@@ -692,3 +692,21 @@ That copy took 19 s undisturbed, and the power failed every 13 s. It did go on a
 
 With that fix, `--upgrade` passed with 263,732 calls, at a load of 62 to 144. A third run of `--aimed` on the same build passed with 944,044 calls and a longest silence of 10.4 s.
 Its load went from 45 to 289, so the load average alone does not explain the second run, and nothing was changed for that one. A copy of the state that outlasts the gap between two lost disks still silences a ledger of four.
+
+### After the last fixes
+
+All eleven schedules **passed at their first run** on `b52e1a05`, which has the last change to the product. They ran six at a time with their disks in memory, at a load of up to 90 on 32 cores. The machine had no other work, but for two scripts that slept.
+
+| Schedule | Calls saved | Longest wait between two working ledgers, s |
+|---|---|---|
+| None | 658,335 | 6.1 |
+| `--liars` | 269,780 | 10.9 |
+| `--snapshots` | 272,580 | 5.4 |
+| `--aimed` | 945,878 | 6.5 |
+| `--bad-disks` | 248,403 | 2.8 |
+| `--bucket` | 281,829 | 4.0 |
+| `--upgrade` | 263,659 | 4.2 |
+| `--overload` | 329,700 | 11.9 |
+| `--uneven` | 202,109 | 5.6 |
+| `--disks` | 349,126 | 6.1 |
+| `--storm` | 294,400 | 5.0 |

@@ -71,3 +71,10 @@ A third model, which had written none of these, compared them with their form at
 | `TestANodeThatStartsBesideABareMountPointLeavesNoCopyThere`, `unmounted` | Stricter. The expected failure is an assertion for a node that has its note. A new node keeps it, under another name. |
 | `copiedOver`, `loseAPayment`, `leaveOneCopy`, `startBehind` | As strict. The first three were only split, and the last has one more service, which its old tests do not call. |
 | `TestARequestIsAnsweredThoughItsLoginEndsBeforeItsBlockIsFinalA22` | As strict. Its set-up has moved to a helper, with the same times. |
+
+The same later reader judged the last ones.
+
+| Test | Verdict |
+|---|---|
+| `TestAKeepersProofOutlastsARotationAndARestartInDoubt` | As strict. Its set-up makes one more call, so that the keeper is told of a block. |
+| The two restored checks of `strays_test.go` and `remakes_test.go` | Stricter. |

@@ -96,3 +96,21 @@ After the last fixes, on `83198633`:
 | 7262 | Large blocks, a module, and faults drawn among nodes, gateways, workers and the store | Passed: 10,973 outcomes, 2,462 of them deals, with 325 uploads and 32 erasures |
 | 7263 | `databases/storm-with-withdrawals` | Passed, with 28 faults and 9,359 rows |
 | 7264 | `databases/live-upgrade` | Passed, with 7,169 rows and 260 calls of the chain |
+
+## Under rules 8
+
+Two more testers, models that wrote none of the code, recorded storms on overloaded cores. **No record showed a call that was lost, repeated or split.** Their reports are in `tapps4` and `tfinal` of [the scripts](../experiments/fault-scripts), with the promises that they left out.
+The first ran 14 storms on `2bbc5459`, with about 84,000 outcomes and 274 faults. Twelve passed, and two failed on the harness's own mistakes.
+
+The second ran on `c78c83c5` to `a3170c0c`, which is before [the last fix](bugs/start-replaces-the-keepers-proof.md). Five of its twelve runs passed. It eased no check, and ran no seed twice.
+
+| Seeds | What | Result |
+|---|---|---|
+| 5509 | A live upgrade from 0.7.0, with both connectors, documents, a module and a Cosmos chain | Passed: 4,000 calls and 3,422 payments |
+| 5506, 5508, 5511, 5512 | Power cuts, full disks, wrong clocks, restores and a settlement, three of them beside 0.7.0 | Passed |
+| 5505, 5510 | Two ledgers are settled with | **Failed.** A leg stayed locked past the checker's 90 s, and then ended as the others had. It looks again only at growing intervals, as in 0.7.0. |
+| 5503 | The same | **Failed.** `settlement apply` refused a true file, since a deal had committed after it was signed. A second draft applied. |
+| 5507 | Wrong clocks | **Failed.** Nine timers' `Due` had moved with the clock, as the manual now says. None fired early. The check is stale, and was not replaced. |
+| 5501, 5502, 5504 | | **Failed** or did not start, since the set-up had no bucket and an old contract. Their findings were traced only by sample. |
+
+The two faults of settlements are known issues, with no test.

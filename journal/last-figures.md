@@ -40,6 +40,9 @@ The later `2b36e8e8`, which has [a change to admission](#a-payment-run), then ra
 **With workers it missed,** on a machine that lost a sixth of its time. That is over twice what any trial above lost, and workers nearly fill these cores. The refusals were of slow workers and overloaded ledgers.
 These trials cannot say how many of them the change to admission added. In the last, the planted call did not stall. It may have been among the refused, which was not checked.
 
+To tell the machine from the change, `relay-loss` with workers ran once more with seed 100573 on a third machine, first on `2bbc5459` and then on `2b36e8e8`. They had 49 and 10 s stolen, and **neither refused, expired or stalled a call.**
+Their p50 was 4,977 and 4,819 ms, and their p99.9 19,629 and 19,430. So the later build carries that load where it has the cores. The miss above stands, and no build from before the change ran on so starved a machine.
+
 ## One hub
 
 `full-hub` ran in the same turns, with seeds 100531 to 100533 and at most 3 s stolen. `d3d813ff` had `narrow-bucket.patch`. No call expired or stalled.

@@ -41,3 +41,12 @@ Both sightings are from before the replay was [rewritten](known-restores.md), an
 
 Reading found one wait that fits, and is bounded. A remade row's answer waits until its copy's stream of outcomes has passed the database's cursor, which another copy may have moved. A quiet stream reports only every 5 s, and the look is repeated after up to 5 s more.
 The outcome behind it waits meanwhile. That is too short to explain the 50 s of one sighting.
+
+## A relay that fetched a large segment twice
+
+`TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow` failed once, with the race detector and six times more work than cores. The relay left its second node just as that had sent all of the segment.
+The guess was that an audit had ended between the last byte and the reading of the news behind it. With that moment stretched to between 0.3 and 1.5 s, 158 runs all passed, so nothing was changed.
+
+## A restore whose archive was a block ahead
+
+`TestALossStaysAcceptedThroughAReseat` failed once on an overloaded machine, with its archive at block 64 and its data at 63. It passed on later builds, and nobody traced it.
